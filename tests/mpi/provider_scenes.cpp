@@ -183,9 +183,16 @@ void matched_receive_with_gaps(bool blocks) {
   MPI_Message message = MPI_MESSAGE_NULL;
   MPI_Send(mine.data(), 3, MPI_INT, next, 7, MPI_COMM_WORLD);
   MPI_Mprobe(previous, 7, MPI_COMM_WORLD, &message, MPI_STATUS_IGNORE);
-  blocks ? MPI_Mrecv(got.data(), 1, committed(every_other), &message, MPI_STATUS_IGNORE)
-         : MPI_Imrecv(got.data(), 1, committed(every_other), &message, &request);
-  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Status status;
+  if (blocks) {
+    MPI_Mrecv(got.data(), 1, committed(every_other), &message, &status);
+  } else {
+    MPI_Imrecv(got.data(), 1, committed(every_other), &message, &request);
+    MPI_Wait(&request, &status);
+  }
+  int elements = 0;
+  MPI_Get_elements(&status, every_other, &elements);
+  check(elements == 3 && status.MPI_SOURCE == previous && status.MPI_TAG == 7);
   const Ints theirs = values_of(previous, 3);
   check(got == Ints{theirs[0], -1, theirs[1], -1, theirs[2], -1, -1, -1});
 }

@@ -54,13 +54,12 @@ class Messages(ProviderTest):
         carried = re.search(r"its links carried (\d+) bytes with 0 conflicts", self.assertEnds(job))
         self.assertGreater(int(carried[1]) if carried else 0, 6 * 5 * 3_000_000, job.output())
 
-    def test_outlive_links_that_are_cut_and_reset(self) -> None:
-        faults = ("--random-faults", 1, "--fault-kinds", "cut,reset", "--fault-gap", "200ms", "--event-log", "log")
-        job = self.run_mpi(self.scenes(), "trade_until_told", flags=("--grid", "2x3", *faults))
+    def test_go_round_a_link_that_is_cut_for_good(self) -> None:
+        (self.folder / "faults").write_text('[[fault]]\nkind = "cut"\nlinks = [[0, 1]]\nafter = "2s"\n')
+        flags = ("--grid", "2x3", "--faults", "faults", "--event-log", "log")
+        job = self.run_mpi(self.scenes(), "trade_until_told", "lengths", flags=flags)
         job.must_say("trades.")
-        log = self.folder / "log"
-        before = log.read_text().count('"cut"')
-        wait_until(lambda: log.read_text().count('"cut"') >= before + 2 or job.exit_code(0) is not None, "two cuts")
+        wait_until(lambda: '"cut"' in (self.folder / "log").read_text(), "the cut")
         (self.folder / "go").touch()
         self.assertEqual(self.assertEnds(job).count("finalized."), 6)
 
@@ -86,12 +85,7 @@ class FlawsOfOpenMpi(ProviderTest):
         self.play("synchronous_send_to_a_matched_probe")
 
     def test_a_matched_receive_with_gaps_gets_its_data(self) -> None:
-        self.play("mrecv_with_gaps")
-
-    def test_a_nonblocking_matched_receive_with_gaps_is_right_or_refused(self) -> None:
-        job = self.run_mpi(self.scenes(), "imrecv_with_gaps")
-        if job.exit_code() != 0:
-            self.assertIn("use MPI_Mrecv", self.failure_of(job))
+        self.play("mrecv_with_gaps", "imrecv_with_gaps")
 
     def test_a_persistent_send_of_a_row_sends_that_row(self) -> None:
         self.play("persistent_send_of_a_row")

@@ -12,8 +12,6 @@
 namespace gridcast::mpi {
 namespace {
 
-constexpr const char* kNoSuchCollective = "Gridcast has no such collective";
-
 // What the drop-in knows of a call before it looks at the buffers.
 struct Offer {
   const char* function;
@@ -66,6 +64,26 @@ const char* take_or_decline(const Offer& offer, Twin& twin, Take take) try {
   die_of_current_exception();
 }
 
+// These give the host's code, if the call is a barrier or a short sum that gains by ByNode.
+std::optional<int> run_by_node(const Offer& /*offer*/, Twin& /*twin*/, auto... /*arguments*/) {
+  return std::nullopt;
+}
+
+std::optional<int> run_by_node(const Offer& /*barrier*/, Twin& twin) {
+  ByNode* const by_node = twin.by_node();
+  return by_node != nullptr ? std::optional(by_node->barrier()) : std::nullopt;
+}
+
+std::optional<int> run_by_node(const Offer& offer, Twin& twin, const void* mine, void* total,
+                               std::integral auto count, MPI_Datatype type, MPI_Op op) {
+  constexpr std::size_t kLongest = 256 << 10;
+  const bool suits = rule().is_over_provider() && offer.collective == Collective::allreduce &&
+                     is_predefined(op) && bytes_in(count, type) < kLongest;
+  ByNode* const by_node = suits ? twin.by_node() : nullptr;
+  if (by_node == nullptr) return std::nullopt;
+  return by_node->allreduce(mine, total, static_cast<int>(count), type, op);
+}
+
 template <class Host, class Take, class... Arguments>
 int route(const Offer& offer, Host host, Take take, MPI_Comm comm, Arguments... arguments) {
   CountedCall counted(offer.function, offer.count, offer.type);
@@ -96,6 +114,11 @@ int route(const Offer& offer, Host host, Take take, MPI_Comm comm, Arguments... 
     }
     if (reason == nullptr) return MPI_SUCCESS;
     twin->count_call_left_to_host();
+    if (const std::optional<int> code = run_by_node(offer, *twin, arguments...)) {
+      counted.pass_on("too short to take, so done node by node");
+      if (*code != MPI_SUCCESS) PMPI_Comm_call_errhandler(comm, *code);
+      return *code;
+    }
   }
   counted.pass_on(reason);
   const BlockingCall blocking;
@@ -103,6 +126,11 @@ int route(const Offer& offer, Host host, Take take, MPI_Comm comm, Arguments... 
 }
 
 constexpr auto kDecline = [](auto&&... /*arguments*/) { throw Declined{kNoSuchCollective}; };
+
+// Under another launcher, the host sends each block straight to its rank, which is as fast.
+std::optional<Collective> alltoall_if_offered() {
+  return rule().is_over_provider() ? std::optional(Collective::alltoall) : std::nullopt;
+}
 
 // The count of a rank's own block. Beside MPI_IN_PLACE, its datatype may be anything at all.
 MPI_Count own(const void* mine, MPI_Count count) { return mine == MPI_IN_PLACE ? 0 : count; }

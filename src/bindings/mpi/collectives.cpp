@@ -185,6 +185,15 @@ void allgather_uneven(Twin& twin, const void* mine, MPI_Count count, MPI_Datatyp
         own_block(twin, mine, count, type, output), output.all());
 }
 
+void alltoall(Twin& twin, const void* input, MPI_Count count, MPI_Datatype type, void* output,
+              MPI_Count output_count, MPI_Datatype output_type) {
+  if (!rule().is_over_provider()) throw Declined{kNoSuchCollective};
+  const Blocks from_all(twin, output, output_count, output_type);
+  carry(twin, {.collective = Collective::alltoall},
+        input == MPI_IN_PLACE ? from_all.all() : Blocks(twin, input, count, type).all(),
+        from_all.all());
+}
+
 void reduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
             MPI_Op op, int root) {
   const bool receives = is_root(twin, root);

@@ -5,6 +5,8 @@
 
 namespace gridcast::mpi {
 
+inline constexpr const char* kNoSuchCollective = "Gridcast has no such collective";
+
 // An argument with a number for each rank, of any width. It is read only where MPI says it counts.
 class PerRank {
  public:
@@ -42,6 +44,9 @@ void allgather(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type,
                MPI_Count block_count, MPI_Datatype block_type);
 void allgather_uneven(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type,
                       void* blocks, PerRank counts, PerRank displacements, MPI_Datatype block_type);
+
+void alltoall(Twin& twin, const void* input, MPI_Count count, MPI_Datatype type, void* output,
+              MPI_Count output_count, MPI_Datatype output_type);
 
 void reduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
             MPI_Op op, int root);

@@ -72,14 +72,14 @@ ENTRY(Reduce_scatter)
                    reduce_scatter_uneven, blocks, mine, counts, type, op);
 }
 
-// The host runs these. They come here so that a twin counts them in both forms alike.
-
 ENTRY(Alltoall)
 (const void* input, Count count, MPI_Datatype type, void* output, Count output_count,
  MPI_Datatype output_type, MPI_Comm comm) {
-  return OFFER(Alltoall, {}, summarized(output_count, comm), output_type, kDecline, input, count,
-               type, output, output_count, output_type);
+  return OFFER(Alltoall, alltoall_if_offered(), total_of(output_count, comm), output_type, alltoall,
+               input, count, type, output, output_count, output_type);
 }
+
+// The host runs these. They come here so that a twin counts them in both forms alike.
 
 ENTRY(Alltoallv)
 (const void* input, const Count counts[], const Displacement offsets[], MPI_Datatype type,

@@ -126,7 +126,7 @@ Preview preview_for_rule(JoinOptions options) {
 
 // The provider has made sure that all ranks have the drop-in.
 void share_providers_node(Communicator& world) {
-  const Preview settings = preview_for_rule({});
+  const Preview settings = preview();
   const Outcome agreed = world.run({.signature = terms_of(settings)});
   if (!agreed) throw JoinError("the ranks' settings differ: " + agreed.message());
   mend_persistent_sends();

@@ -54,6 +54,20 @@ int receive_and_unpack(void* room, int count, MPI_Datatype type, MPI_Message* me
   return MPI_SUCCESS;
 }
 
+int make_completed_request(const MPI_Status& status, MPI_Request* request) {
+  const auto query = [](void* kept, MPI_Status* out) {
+    *out = *static_cast<MPI_Status*>(kept);
+    return MPI_SUCCESS;
+  };
+  const auto free = [](void* kept) {
+    delete static_cast<MPI_Status*>(kept);
+    return MPI_SUCCESS;
+  };
+  const auto cancel = [](void* /*kept*/, int /*is_complete*/) { return MPI_SUCCESS; };
+  const int code = PMPI_Grequest_start(query, free, cancel, new MPI_Status(status), request);
+  return code == MPI_SUCCESS ? PMPI_Grequest_complete(*request) : code;
+}
+
 // A request begins with a pointer to its class, and that with its name, unless Open MPI was built
 // for debugging (opal/class/opal_object.h).
 [[maybe_unused]] bool host_would_crash(const void* request) {
@@ -91,9 +105,12 @@ GRIDCAST_ENTRY(Mrecv)
 
 GRIDCAST_ENTRY(Imrecv)
 (void* room, int count, MPI_Datatype type, MPI_Message* message, MPI_Request* request) try {
-  require(!host_would_lose_it(count, type, message),
-          "Open MPI's MPI_Imrecv loses the data of a datatype with gaps: use MPI_Mrecv");
-  return GRIDCAST_HOST(Imrecv)(room, count, type, message, request);
+  if (!host_would_lose_it(count, type, message))
+    return GRIDCAST_HOST(Imrecv)(room, count, type, message, request);
+  // The message is on its way already, so this waits for no call of the sender's in particular.
+  MPI_Status status{};
+  const int code = receive_and_unpack(room, count, type, message, &status);
+  return code == MPI_SUCCESS ? make_completed_request(status, request) : code;
 } catch (const std::exception&) {
   return raise_current_exception(MPI_COMM_WORLD);
 }

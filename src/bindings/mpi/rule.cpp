@@ -81,6 +81,14 @@ std::optional<std::size_t> threshold_on_fast_links(Collective collective, const 
   }
 }
 
+// The same where the host's messages are relayed by nodes too. Slower links lower it, but by too
+// little to matter, so it rests on no `bandwidth`.
+std::optional<std::size_t> threshold_over_provider(Collective collective, const Grid& grid) {
+  const bool is_never_taken = collective == Collective::barrier ||
+                              collective == Collective::scatter || collective == Collective::gather;
+  return is_never_taken ? std::nullopt : std::optional(break_even(grid) / 4);
+}
+
 // Gridcast's commit takes a fixed time, which a faster link needs more bytes to make up for. From
 // 10 to 25 Gbit/s Open MPI is bound by its one core, and gets no faster.
 double growth_with(double speed) {
@@ -147,6 +155,7 @@ Rule Rule::over_provider(const Preview& settings) {
   Rule rule(settings, {});
   rule.said_machines_.resize(std::size_t(settings.grid.rows) * settings.grid.columns);
   std::iota(rule.said_machines_.begin(), rule.said_machines_.end(), 0);
+  rule.speed_ = 1;
   rule.is_over_provider_ = true;
   return rule;
 }
@@ -164,8 +173,9 @@ const char* Rule::objection_to(Collective collective, std::size_t bytes,
                                bool is_user_defined) const {
   const bool is_fast = speed_ > kFastestSureSpeed;
   const std::optional<std::size_t> measured =
-      is_fast && !has_four_ports_ ? threshold_on_fast_links(collective, grid_)
-                                  : measured_threshold(collective, grid_, has_four_ports_);
+      is_over_provider_             ? threshold_over_provider(collective, grid_)
+      : is_fast && !has_four_ports_ ? threshold_on_fast_links(collective, grid_)
+                                    : measured_threshold(collective, grid_, has_four_ports_);
   if (!measured) return "the host is as fast at any length";
   if (is_user_defined && is_fast && (takes_everything_ || !threshold_))
     return "the host is as fast on such links";

@@ -40,6 +40,7 @@ class Rule {
 
   const Grid& grid() const { return grid_; }
   bool takes_everything() const { return takes_everything_; }
+  bool is_over_provider() const { return is_over_provider_; }
   // If not, the job need not join Gridcast at all.
   bool may_take_anything() const;
   // Whether a given placement has two of its nodes on one machine, or there is no grid.

@@ -163,6 +163,15 @@ const char* Twin::objection_of_machines() noexcept {
   return *objection_of_machines_;
 }
 
+ByNode* Twin::by_node() {
+  if (!by_node_) {
+    const bool gains = rule().is_over_provider() &&
+                       ByNode::suits(RankSpread(rule().grid(), world_ranks(comm_)), size_);
+    by_node_ = gains ? std::make_unique<ByNode>(comm_) : nullptr;
+  }
+  return by_node_->get();
+}
+
 TwinId Twin::next_child() { return mix(id_, ++children_); }
 
 // Threads may make such calls at once, if their tags differ.

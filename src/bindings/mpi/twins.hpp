@@ -19,6 +19,7 @@
 
 #include <map>
 
+#include "by_node.hpp"
 #include "comparisons.hpp"
 #include "gridcast/gridcast.hpp"
 #include "host.hpp"
@@ -48,6 +49,8 @@ class Twin {
   // The rule's, to its members.
   const char* objection() noexcept;
   const char* objection_of_machines() noexcept;
+  // Null unless short sums gain by it. It is collective the first time.
+  ByNode* by_node();
 
   // For a constructor that all its ranks call, and for one that only `group` calls.
   TwinId next_child();
@@ -88,6 +91,7 @@ class Twin {
   int size_ = 0;
   std::optional<const char*> objection_;
   std::optional<const char*> objection_of_machines_;
+  std::optional<std::unique_ptr<ByNode>> by_node_;
   std::uint64_t children_ = 0;
   std::map<TwinId, std::uint64_t> children_of_groups_;
   std::shared_ptr<StepCounts> steps_ = std::make_shared<StepCounts>();
