@@ -1,5 +1,5 @@
-// For a binding that keeps any number of messages open, and must hear of whichever ends first. It is
-// there for the libfabric provider alone, and is no part of the API.
+// For a binding that keeps any number of messages open, and must hear of whichever ends first. It
+// is there for the libfabric provider alone, and is no part of the API.
 #pragma once
 
 #include "gridcast/gridcast.hpp"

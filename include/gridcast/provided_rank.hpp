@@ -1,5 +1,5 @@
-// What the libfabric provider shares with the MPI drop-in in the same process, which finds it by its
-// name. It is no part of the API.
+// What the libfabric provider shares with the MPI drop-in in the same process, which finds it by
+// its name. It is no part of the API.
 #pragma once
 
 #include "gridcast/gridcast.hpp"

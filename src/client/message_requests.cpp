@@ -101,8 +101,7 @@ Request MessageQueue::start(Communicator& communicator, const ReceiveCall& call,
   return begin_receive(Access::shared_handle(communicator), call, Waits::no, label);
 }
 
-bool MessageQueue::take(std::vector<void*>& ended, std::chrono::nanoseconds timeout,
-                        bool watches) {
+bool MessageQueue::take(std::vector<void*>& ended, std::chrono::nanoseconds timeout, bool watches) {
   const CommHandle& handle = Access::handle(watched_);
   return handle.session->take_ended_messages(ended, watches ? handle.status : nullptr, timeout);
 }

@@ -45,6 +45,9 @@ class Installed(ProcessTest):
         prefix = self.folder / "root/usr"
         self.check_sum(prefix, sys.executable, SOURCE / "examples/sum.py",
                        PYTHONPATH=prefix / "lib/python3/dist-packages")
+        if (BUILD / "tests/provider_scenes").exists():
+            self.execute(prefix / "bin/gridcast", "run", "--mpi", "openmpi", "--grid", "1x2", "--",
+                         BUILD / "tests/provider_scenes", "communicators")
 
     def test_pip_installs_the_package_and_the_command(self):
         self.built("python")
@@ -86,7 +89,7 @@ class Exports(ProcessTest):
         public = (r"(typeinfo for |typeinfo name for |vtable for )?gridcast::"
                   r"(Communicator::|Batch::|Outcome::|Request::|JoinError|join\(|abort\(|name\(|operator<<"
                   r"|signature_of\b|preview\(|without_nodes\b|try_within_node\b|compared_run\b|Standby::"
-                  r"|wait_alone_for\b)")
+                  r"|wait_alone_for\b|MessageQueue::)")
         self.assertEqual([name for name in self.exported("libgridcast.so")
                           if "::" in name and not re.match(public, name)], [])
 

@@ -1,8 +1,10 @@
-// Plain MPI programs for provider_test.py, each of which checks its own values: provider_scenes NAME
+// Plain MPI programs for provider_test.py, each of which checks its own values: provider_scenes
+// NAME
 #include <mpi.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <csignal>
@@ -126,6 +128,47 @@ void communicators() {
   MPI_Allreduce(&rank, &totals[1], 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
   check(totals[0] == size * (size - 1) / 2 && totals[1] == totals[0]);
+}
+
+void collectives_on(MPI_Comm comm, int count) {
+  int own = 0;
+  int ranks = 0;
+  MPI_Comm_rank(comm, &own);
+  MPI_Comm_size(comm, &ranks);
+  const auto length = static_cast<std::size_t>(count);
+  Ints mine(length, own + 1);
+  Ints total(length);
+  MPI_Allreduce(mine.data(), total.data(), count, MPI_INT, MPI_SUM, comm);
+  MPI_Allreduce(MPI_IN_PLACE, mine.data(), count, MPI_INT, MPI_MAX, comm);
+  check(total == Ints(length, ranks * (ranks + 1) / 2) && mine == Ints(length, ranks));
+  MPI_Barrier(comm);
+
+  Ints blocks;
+  Ints expected;
+  for (int other = 0; other < ranks; ++other) {
+    std::ranges::copy(values_of(own, count, other), std::back_inserter(blocks));
+    std::ranges::copy(values_of(other, count, own), std::back_inserter(expected));
+  }
+  Ints got(blocks.size());
+  MPI_Alltoall(blocks.data(), count, MPI_INT, got.data(), count, MPI_INT, comm);
+  MPI_Alltoall(MPI_IN_PLACE, 0, MPI_DATATYPE_NULL, blocks.data(), count, MPI_INT, comm);
+  check(got == expected && blocks == expected);
+}
+
+// The parts have their ranks in reverse, and one has unequal shares of its nodes.
+void collectives() {
+  MPI_Comm part = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank < 3 ? 0 : 1, -rank, &part);
+  for (const int count : {3, 100'000}) {
+    collectives_on(MPI_COMM_WORLD, count);
+    collectives_on(part, count);
+  }
+  MPI_Comm_free(&part);
+}
+
+void lengths_disagree() {
+  Ints data(100'000);
+  MPI_Bcast(data.data(), rank == 0 ? 100'000 : 1, MPI_INT, 0, MPI_COMM_WORLD);
 }
 
 void one_sided() {
@@ -369,6 +412,8 @@ int main(int argc, char** argv) {
       {"cancelled_and_truncated", cancelled_and_truncated},
       {"overlapping_receives", overlapping_receives},
       {"communicators", communicators},
+      {"collectives", collectives},
+      {"lengths_disagree", lengths_disagree},
       {"one_sided", one_sided},
       {"synchronous_send_to_a_matched_probe", synchronous_send_to_a_matched_probe},
       {"mrecv_with_gaps", [] { matched_receive_with_gaps(true); }},

@@ -80,6 +80,19 @@ class Messages(ProviderTest):
         self.assertEqual([int(growth) < 40_000 for growth in growths], [True, True], growths)
 
 
+class DropIn(ProviderTest):
+    def test_it_takes_long_calls_and_sums_short_ones_node_by_node(self) -> None:
+        output = self.play("collectives", flags=("--grid", "2x2", "--ranks-per-node", 3), GRIDCAST_SUMMARY="1")
+        self.assertRegex(output, r"MPI_Allreduce +24 .* taken")
+        self.assertRegex(output, r"MPI_Alltoall +24 .* taken")
+        self.assertRegex(output, r"MPI_Allreduce +42 .* node by node")
+        self.assertRegex(output, r"MPI_Barrier +42 .* node by node")
+
+    def test_a_long_call_that_one_rank_alone_takes_ends_the_job(self) -> None:
+        job = self.run_mpi(self.scenes(), "lengths_disagree", flags=("--grid", "2x2"))
+        self.assertIn("ranks disagreed on a length", self.failure_of(job))
+
+
 class FlawsOfOpenMpi(ProviderTest):
     def test_a_synchronous_send_to_a_matched_probe_ends(self) -> None:
         self.play("synchronous_send_to_a_matched_probe")

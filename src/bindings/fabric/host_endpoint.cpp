@@ -20,7 +20,11 @@ constexpr std::chrono::nanoseconds kShortestSleep = 100us;
 constexpr std::chrono::nanoseconds kLongestSleep = 2ms;
 constexpr std::chrono::nanoseconds kWaitBeforeRelease = 1ms;  // See transfers.hpp.
 
-bool has_drop_in() { return ::dlsym(RTLD_DEFAULT, "gridcast_drop_in_is_loaded") != nullptr; }
+bool has_drop_in() {
+  return std::ranges::any_of(
+      std::array{"libgridcast_openmpi.so", "libgridcast_mpich.so"},
+      [](const char* library) { return ::dlopen(library, RTLD_LAZY | RTLD_NOLOAD) != nullptr; });
+}
 
 Communicator duplicate(Communicator& world) {
   const Split copy = world.duplicate("untagged");

@@ -213,12 +213,14 @@ int open_endpoint(fid_domain* /*domain*/, fi_info* /*info*/, fid_ep** out, void*
 
 fi_ops_domain domain_calls{
     .size = sizeof(fi_ops_domain),
-    .av_open = [](fid_domain* /*domain*/, fi_av_attr* kind, fid_av** out, void* context) {
-      return kind->name != nullptr ? -FI_ENOSYS : give(the_addresses, out, context);
-    },
-    .cq_open = [](fid_domain* /*domain*/, fi_cq_attr* kind, fid_cq** out, void* context) {
-      return kind->format != FI_CQ_FORMAT_TAGGED ? -FI_ENOSYS : give(the_queue, out, context);
-    },
+    .av_open =
+        [](fid_domain* /*domain*/, fi_av_attr* kind, fid_av** out, void* context) {
+          return kind->name != nullptr ? -FI_ENOSYS : give(the_addresses, out, context);
+        },
+    .cq_open =
+        [](fid_domain* /*domain*/, fi_cq_attr* kind, fid_cq** out, void* context) {
+          return kind->format != FI_CQ_FORMAT_TAGGED ? -FI_ENOSYS : give(the_queue, out, context);
+        },
     .endpoint = open_endpoint,
     .scalable_ep = kDecline,
     .cntr_open = [](fid_domain* /*domain*/, fi_cntr_attr* /*kind*/, fid_cntr** out,
@@ -228,11 +230,9 @@ fi_ops_domain domain_calls{
     .srx_ctx = kDecline};
 fi_ops_mr region_calls{sizeof(fi_ops_mr), kDecline, kDecline, kDecline};
 fid_domain the_domain{{FI_CLASS_DOMAIN, nullptr, &plain_calls}, &domain_calls, &region_calls};
-fi_ops_fabric fabric_calls{
-    .size = sizeof(fi_ops_fabric),
-    .domain = [](fid_fabric* /*fabric*/, fi_info* /*info*/, fid_domain** out, void* context) {
-      return give(the_domain, out, context);
-    }};
+fi_ops_fabric fabric_calls{.size = sizeof(fi_ops_fabric),
+                           .domain = [](fid_fabric* /*fabric*/, fi_info* /*info*/, fid_domain** out,
+                                        void* context) { return give(the_domain, out, context); }};
 fid_fabric the_fabric{.fid = {FI_CLASS_FABRIC, nullptr, &plain_calls}, .ops = &fabric_calls};
 
 constexpr std::uint64_t kCapabilities = FI_TAGGED | FI_MSG | FI_MULTI_RECV | FI_SEND | FI_RECV |

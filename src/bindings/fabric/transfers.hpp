@@ -1,11 +1,12 @@
 // libfabric's sends and receives, as Gridcast's messages. The caller holds the endpoint's lock.
 //
-// An address is a rank, a tag is a tag, and remote data is the note. Gridcast does all the matching.
-// Untagged messages have a communicator of their own, so tagged ones keep all 64 bits.
+// An address is a rank, a tag is a tag, and remote data is the note. Gridcast does all the
+// matching. Untagged messages have a communicator of their own, so tagged ones keep all 64 bits.
 //
 // Short sends. MPI lets a send wait for its receive, but many programs count on short ones not to.
 // So one that Gridcast keeps open for lack of credit is *released* once the host has had to wait:
-// the host is told that it is complete, and it goes on from a copy. Those take kMostReleased at most.
+// the host is told that it is complete, and it goes on from a copy. Those take kMostReleased at
+// most.
 #pragma once
 
 #include <rdma/fabric.h>
@@ -46,7 +47,7 @@ class Transfers {
   bool has_room_for_untagged() const {
     return !is_receiving_untagged_ && !untagged_buffers_.empty();
   }
-  void take_untagged();        // One may have come.
+  void take_untagged();  // One may have come.
   void release_short_sends();
   Completions& completions() { return completions_; }
 

@@ -1,8 +1,9 @@
-// Short sums and barriers over the provider, in two levels: a node's ranks reduce to their first, the
-// first ones sum among themselves, and each tells its node. The host does all three.
+// Short sums and barriers over the provider, in two levels: a node's ranks reduce to their first,
+// the first ones sum among themselves, and each tells its node. The host does all three.
 //
 // The host's own algorithms know nothing of nodes, so each of a node's ranks would cross each link.
-// A taken call would cross it twice, since it also commits. journal/decisions/provider.md has times.
+// A taken call would cross it twice, since it also commits. journal/decisions/provider.md has
+// times.
 #pragma once
 
 #include "host.hpp"

@@ -92,7 +92,7 @@ void note_this_process_is_the_rank();
 int refuse_forked_child();
 
 std::string_view host_library();  // Its file.
-std::string host_version();  // As MPI_Get_library_version gives it.
+std::string host_version();       // As MPI_Get_library_version gives it.
 
 // The host's words for one of its error codes.
 std::string host_error(int code);

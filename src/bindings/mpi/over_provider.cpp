@@ -41,6 +41,3 @@ void find_provider() {
 ofi::ProvidedRank* provided_rank() { return the_rank; }
 
 }  // namespace gridcast::mpi
-
-// The provider looks for this name.
-extern "C" GRIDCAST_API void gridcast_drop_in_is_loaded() {}

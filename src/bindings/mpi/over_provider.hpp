@@ -1,13 +1,13 @@
-// Under `gridcast run --mpi`, the host's own messages are Gridcast's too (bindings/fabric). The rank
-// has then joined inside the host's MPI_Init, and the drop-in only shares its node.
+// Under `gridcast run --mpi`, the host's own messages are Gridcast's too (bindings/fabric). The
+// rank has then joined inside the host's MPI_Init, and the drop-in only shares its node.
 #pragma once
 
 #include "gridcast/provided_rank.hpp"
 
 namespace gridcast::mpi {
 
-// Before the host's MPI_Init. Ends the job if the launcher means an MPICH to use the provider, and it
-// cannot. Its own complaint would not say what to do.
+// Before the host's MPI_Init. Ends the job if the launcher means an MPICH to use the provider, and
+// it cannot. Its own complaint would not say what to do.
 void require_host_with_libfabric();
 // After the host's MPI_Init. Throws JoinError if the launcher meant the host to use the provider,
 // and it does not.

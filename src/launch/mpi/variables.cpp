@@ -13,7 +13,8 @@ namespace fs = std::filesystem;
 fs::path own_file(const fs::path& name, const fs::path& folder, std::string_view package) {
   const fs::path beside = fs::read_symlink("/proc/self/exe").parent_path();
   if (fs::exists(beside / name)) return beside / name;
-  fs::path installed = (beside / GRIDCAST_LIBRARIES_FROM_COMMAND / folder / name).lexically_normal();
+  fs::path installed =
+      (beside / GRIDCAST_LIBRARIES_FROM_COMMAND / folder / name).lexically_normal();
   if (fs::exists(installed)) return installed;
   throw std::invalid_argument(fmt::format("--mpi needs {}, which is built only if {} is installed",
                                           installed.string(), package));
@@ -37,7 +38,9 @@ std::map<std::string, std::string> open_mpi_variables() {
 }
 
 std::map<std::string, std::string> mpich_variables() {
-  return {{"MPIR_CVAR_CH4_NETMOD", "ofi"}, {"MPIR_CVAR_NOLOCAL", "1"}, {"MPIR_CVAR_PMI_VERSION", "1"},
+  return {{"MPIR_CVAR_CH4_NETMOD", "ofi"},
+          {"MPIR_CVAR_NOLOCAL", "1"},
+          {"MPIR_CVAR_PMI_VERSION", "1"},
           // Or MPI_Isend would wait for room in the provider.
           {"MPIR_CVAR_CH4_OFI_ENABLE_INJECT", "0"}};
 }
