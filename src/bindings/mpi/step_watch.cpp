@@ -9,6 +9,8 @@
 #include <utility>
 
 #include "access.hpp"
+#include "host.hpp"
+#include "over_provider.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -108,7 +110,11 @@ void compare_steps(Communicator& world) try {
     }
   }
   for (const std::string& text : to_post) client::DropInAccess::post_bulletin(world, text);
-  if (gives_up) world.abandon();
+  if (!gives_up) return;
+  if (provided_rank() == nullptr) return world.abandon();
+  // The host's messages would end with the node, and the launcher would take that for a fault.
+  std::fputs("gridcast: ranks disagreed on a length or a call of a collective\n", stderr);
+  gridcast::abort(kBadInput);
 } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): it is asked again later.
 }
 
