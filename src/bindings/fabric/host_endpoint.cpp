@@ -46,24 +46,24 @@ HostEndpoint::HostEndpoint(Communicator world)
     refuse_job("Open MPI needs libgridcast_openmpi.so in LD_PRELOAD, which --mpi has put there");
 }
 
-ssize_t HostEndpoint::send(const Transfer& transfer) {
+ssize_t HostEndpoint::send(const Posting& posting) {
   const std::lock_guard lock(mutex_);
-  const ssize_t result = transfers_.send(transfer);
+  const ssize_t result = transfers_.send(posting);
   is_busy_ = is_busy_ || result == 0;
   return result;
 }
 
-ssize_t HostEndpoint::receive(const Transfer& transfer) {
-  if ((transfer.flags & FI_DISCARD) != 0) return -FI_EOPNOTSUPP;
+ssize_t HostEndpoint::receive(const Posting& posting) {
+  if ((posting.flags & FI_DISCARD) != 0) return -FI_EOPNOTSUPP;
   std::unique_lock lock(mutex_);
-  if ((transfer.flags & FI_PEEK) == 0) {
+  if ((posting.flags & FI_PEEK) == 0) {
     is_busy_ = true;
-    return transfers_.receive(transfer);
+    return transfers_.receive(posting);
   }
   // A host that probes in a loop finds an answer in each read(), which therefore moves nothing.
   advance(lock, /*may_sleep=*/false);
   const bool may_sleep = transfers_.completions().empty() && host_waits();
-  if (transfers_.peek(transfer, may_sleep ? kShortestSleep : 0ns)) is_busy_ = true;
+  if (transfers_.peek(posting, may_sleep ? kShortestSleep : 0ns)) is_busy_ = true;
   return 0;
 }
 

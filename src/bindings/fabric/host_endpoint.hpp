@@ -28,8 +28,8 @@ class HostEndpoint final : public ProvidedRank {
     const std::lock_guard lock(mutex_);
     return use(transfers_);
   }
-  ssize_t send(const Transfer& transfer);
-  ssize_t receive(const Transfer& transfer);
+  ssize_t send(const Posting& posting);
+  ssize_t receive(const Posting& posting);
   ssize_t read(fi_cq_tagged_entry* out, std::size_t most);  // As fi_cq_read().
 
  private:

@@ -33,12 +33,12 @@ auto guarded(Work work) noexcept try {
   std::_Exit(1);
 }
 
-ssize_t send(const Transfer& transfer) {
-  return guarded([&](HostEndpoint& own) { return own.send(transfer); });
+ssize_t send(const Posting& posting) {
+  return guarded([&](HostEndpoint& own) { return own.send(posting); });
 }
 
-ssize_t receive(const Transfer& transfer) {
-  return guarded([&](HostEndpoint& own) { return own.receive(transfer); });
+ssize_t receive(const Posting& posting) {
+  return guarded([&](HostEndpoint& own) { return own.receive(posting); });
 }
 
 std::span<std::byte> bytes_at(const void* start, std::size_t size) {

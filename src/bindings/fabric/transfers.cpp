@@ -28,15 +28,15 @@ void describe(fi_cq_tagged_entry& entry, const Outcome& message) {
 
 }  // namespace
 
-Transfers::Open& Transfers::open(const Transfer& transfer, std::uint64_t direction) {
+Transfers::Open& Transfers::open(const Posting& posting, std::uint64_t direction) {
   if (spare_.empty()) spare_.emplace_back();
   open_.splice(open_.end(), spare_, spare_.begin());
   Open& open = open_.back();
   open.place = std::prev(open_.end());
-  open.completion.entry = {.op_context = transfer.context,
-                           .flags = direction | (transfer.flags & (FI_TAGGED | FI_MSG))};
-  open.is_reported = (transfer.flags & FI_COMPLETION) != 0;
-  open.room = transfer.buffer.size();
+  open.completion.entry = {.op_context = posting.context,
+                           .flags = direction | (posting.flags & (FI_TAGGED | FI_MSG))};
+  open.is_reported = (posting.flags & FI_COMPLETION) != 0;
+  open.room = posting.buffer.size();
   return open;
 }
 
@@ -50,18 +50,18 @@ void Transfers::close(Open& open) {
   spare_.splice(spare_.begin(), open_, place);
 }
 
-ssize_t Transfers::send(const Transfer& transfer) {
-  const std::size_t size = transfer.buffer.size();
-  const bool is_injected = (transfer.flags & FI_INJECT) != 0;
+ssize_t Transfers::send(const Posting& posting) {
+  const std::size_t size = posting.buffer.size();
+  const bool is_injected = (posting.flags & FI_INJECT) != 0;
   if (is_injected && released_bytes_ >= kMostReleased) return -FI_EAGAIN;
-  Open& send = open(transfer, FI_SEND);
+  Open& send = open(posting, FI_SEND);
   send.is_short = is_injected || size <= kLongestShort;
   short_sends_ += send.is_short ? 1 : 0;
-  send.request = MessageQueue::start((transfer.flags & FI_TAGGED) != 0 ? tagged_ : untagged_,
-                                     SendCall{.data = transfer.buffer,
-                                              .to = rank_at(transfer.peer),
-                                              .tag = transfer.tags.tag,
-                                              .note = transfer.data,
+  send.request = MessageQueue::start((posting.flags & FI_TAGGED) != 0 ? tagged_ : untagged_,
+                                     SendCall{.data = posting.buffer,
+                                              .to = rank_at(posting.peer),
+                                              .tag = posting.tags.tag,
+                                              .note = posting.data,
                                               .zero_copy = !send.is_short},
                                      &send);
   if (released_bytes_ == 0) releases_left_ = 0;
@@ -90,14 +90,14 @@ void Transfers::release_short_sends() {
   }
 }
 
-ssize_t Transfers::receive(const Transfer& transfer) {
-  if ((transfer.flags & FI_MSG) != 0) {
-    untagged_buffers_.push_back(transfer);
-  } else if ((transfer.flags & FI_CLAIM) != 0) {
-    return receive_claimed(transfer);
+ssize_t Transfers::receive(const Posting& posting) {
+  if ((posting.flags & FI_MSG) != 0) {
+    untagged_buffers_.push_back(posting);
+  } else if ((posting.flags & FI_CLAIM) != 0) {
+    return receive_claimed(posting);
   } else {
-    start_receive(open(transfer, FI_RECV), tagged_, transfer.buffer, rank_at(transfer.peer),
-                  transfer.tags);
+    start_receive(open(posting, FI_RECV), tagged_, posting.buffer, rank_at(posting.peer),
+                  posting.tags);
   }
   return 0;
 }
@@ -110,10 +110,9 @@ void Transfers::start_receive(Open& open, Communicator& communicator, std::span<
 }
 
 // A probe finds its sender's first message with that tag, and so does a receive right after it.
-bool Transfers::peek(const Transfer& transfer, std::chrono::nanoseconds timeout) {
-  Completion answer{{.op_context = transfer.context, .flags = FI_RECV | FI_TAGGED}};
-  const ReceiveCall probe{
-      .from = rank_at(transfer.peer), .tags = transfer.tags, .only_probes = true};
+bool Transfers::peek(const Posting& posting, std::chrono::nanoseconds timeout) {
+  Completion answer{{.op_context = posting.context, .flags = FI_RECV | FI_TAGGED}};
+  const ReceiveCall probe{.from = rank_at(posting.peer), .tags = posting.tags, .only_probes = true};
   const std::optional<Outcome> found = tagged_.start_receive(probe).wait_for(timeout);
   if (!found) {
     answer.error = FI_ENOMSG;
@@ -123,26 +122,26 @@ bool Transfers::peek(const Transfer& transfer, std::chrono::nanoseconds timeout)
   require_success(*found);
   describe(answer.entry, *found);
   completions_.add(answer);
-  if ((transfer.flags & FI_CLAIM) == 0) return true;
-  Open& claim = open(transfer, FI_RECV);
-  claims_[transfer.context] = &claim;
+  if ((posting.flags & FI_CLAIM) == 0) return true;
+  Open& claim = open(posting, FI_RECV);
+  claims_[posting.context] = &claim;
   claim.sender = found->peer();
   claim.held = std::make_unique_for_overwrite<std::byte[]>(found->bytes());
   start_receive(claim, tagged_, {claim.held.get(), found->bytes()}, found->peer(), found->tag());
   return true;
 }
 
-ssize_t Transfers::receive_claimed(const Transfer& transfer) {
-  const auto found = claims_.extract(transfer.context);
+ssize_t Transfers::receive_claimed(const Posting& posting) {
+  const auto found = claims_.extract(posting.context);
   if (!found) return -FI_EINVAL;
   Open& claim = *found.mapped();
-  claim.claimant = transfer;
+  claim.claimant = posting;
   if (claim.has_ended) deliver_claimed(claim);
   return 0;
 }
 
 void Transfers::deliver_claimed(Open& claim) {
-  const Transfer& to = claim.claimant.value();
+  const Posting& to = claim.claimant.value();
   const fi_cq_tagged_entry& message = claim.completion.entry;
   claim.room = to.buffer.size();
   claim.is_reported = (to.flags & FI_COMPLETION) != 0;
@@ -158,7 +157,7 @@ void Transfers::take_untagged() {
   const std::optional<Outcome> found = untagged_.try_probe(any_rank);
   if (!found) return;
   require_success(*found);
-  Transfer& buffer = untagged_buffers_.front();
+  Posting& buffer = untagged_buffers_.front();
   Open& receive = open(buffer, FI_RECV);
   receive.is_untagged_receive = is_receiving_untagged_ = true;
   receive.completion.entry.buf = buffer.buffer.data();
@@ -205,7 +204,7 @@ void Transfers::report(Open& receive, std::size_t bytes) {
 }
 
 void Transfers::cancel(void* context) {
-  const auto buffer = std::ranges::find(untagged_buffers_, context, &Transfer::context);
+  const auto buffer = std::ranges::find(untagged_buffers_, context, &Posting::context);
   if (buffer != untagged_buffers_.end()) {
     untagged_buffers_.erase(buffer);
     return completions_.add({{.op_context = context, .flags = FI_RECV | FI_MSG}, FI_ECANCELED});

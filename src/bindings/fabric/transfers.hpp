@@ -20,7 +20,7 @@
 namespace gridcast::ofi {
 
 // The arguments of any of libfabric's sends and receives.
-struct Transfer {
+struct Posting {
   std::span<std::byte> buffer;
   fi_addr_t peer = FI_ADDR_UNSPEC;
   Tags tags = 0;
@@ -37,9 +37,9 @@ class Transfers {
       : tagged_(std::move(tagged)), untagged_(std::move(untagged)) {}
 
   // These return 0, or a negative error of libfabric's.
-  ssize_t send(const Transfer& transfer);
-  ssize_t receive(const Transfer& transfer);
-  bool peek(const Transfer& transfer, std::chrono::nanoseconds timeout);  // Whether it found one.
+  ssize_t send(const Posting& posting);
+  ssize_t receive(const Posting& posting);
+  bool peek(const Posting& posting, std::chrono::nanoseconds timeout);  // Whether it found one.
   void cancel(void* context);
   void set_least_room(std::size_t bytes) { least_room_ = bytes; }  // FI_OPT_MIN_MULTI_RECV.
 
@@ -69,17 +69,17 @@ class Transfers {
     bool is_untagged_receive = false;
     // Of a claimed message, which is received into `held` until the host says where it belongs.
     std::unique_ptr<std::byte[]> held;
-    std::optional<Transfer> claimant;
+    std::optional<Posting> claimant;
     Rank sender = 0;
     bool has_ended = false;
   };
 
-  Open& open(const Transfer& transfer, std::uint64_t direction);
+  Open& open(const Posting& posting, std::uint64_t direction);
   void close(Open& open);
   void start_receive(Open& open, Communicator& communicator, std::span<std::byte> room, Rank from,
                      Tags tags);
   bool release(Open& send);
-  ssize_t receive_claimed(const Transfer& transfer);
+  ssize_t receive_claimed(const Posting& posting);
   void deliver_claimed(Open& claim);
   void report(Open& open, std::size_t bytes);
 
@@ -94,7 +94,7 @@ class Transfers {
   int releases_left_ = 0;  // So many more are released as they begin.
 
   // Untagged messages are received one at a time, each into the first of these.
-  std::deque<Transfer> untagged_buffers_;
+  std::deque<Posting> untagged_buffers_;
   bool is_receiving_untagged_ = false;
   std::size_t least_room_ = 16 << 10;
 };

@@ -1,0 +1,35 @@
+# A libfabric provider beneath the site's MPI
+
+**The problem.** The drop-in took none of MITgcm's or ROMS's calls, since their halos are sends and receives. A cut link hung them.
+[Messages](messages.md) gave the core what was missing. The provider hands a stock Open MPI's or MPICH's traffic to them. [The manual](../../docs/mpi.md) says what works.
+
+## Choices
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Who matches | Gridcast. An address is a rank, a tag a tag, and remote data the note. | A matcher in the provider would have to take every message in, so it would need credit and long messages of its own. |
+| How completions are found | Each request has a label, and the rank lists those that end (`gridcast/message_queue.hpp`). | Testing every open request is quadratic, and each test polls the node. |
+| Untagged messages, for MPICH's one-sided calls | A second communicator, whose arrivals end a wait. | A standing probe is an open call, so `exit()` would halt the node before a handler's `MPI_Finalize`. `status` would name it too. |
+| When a rank may sleep | When the drop-in says that this thread is in a blocking call. | A host polls alike in `MPI_Wait` and `MPI_Test`. Telling them apart by the gaps between polls would stall a loop that computes a little between tests. |
+| Short sends | `inject_size` is 0. A send that has waited for a millisecond is reported as complete, and goes on from a copy, up to 16 MiB. | An injected send can only be refused with `FI_EAGAIN`, which MPICH retries inside `MPI_Isend`: a right program would deadlock. With no such release, programs that all send first would. |
+| `MPI_Mprobe` | The provider receives the message at once, into a buffer of its own. | A claimed state in the matcher would have changed the model, for a copy that only this call pays. |
+| The end | A barrier, in which leftovers are dropped, before any rank leaves. | A receive from a rank that has left gives `mismatch`, although the program may yet cancel it. |
+
+## What the hosts get wrong
+
+mpi4py's tests and reading `mtl_ofi.h` found these. None is in a path that Open MPI uses over TCP or shared memory.
+
+| host | flaw | mended by |
+| --- | --- | --- |
+| Open MPI before 4.1.6 | A persistent send of a type without gaps ignores where the type begins: **wrong bytes, with success**. It showed only because one test sent from `MPI_BOTTOM`, and so from address 0. | The drop-in replaces one entry of `mca_pml`. Wrapping `MPI_Send_init` would miss all-to-alls and one-sided calls, which use it inside. |
+| Open MPI 4.1 and 5.0 | `MPI_Mrecv` never unpacks a type with gaps: **no data, with success**. | The drop-in unpacks. I first refused such an `MPI_Imrecv`, and mpi4py's `pkl5` turned out to make them. |
+| Open MPI 4.1 | `MPI_Mrecv` does not answer `MPI_Ssend`, which hangs. | The provider answers. |
+| Open MPI 4.1 | `MPI_Cancel` of a send reads a field that was never set, and crashes. | The drop-in lets the cancel fail. |
+
+## My mistakes
+
+- **Every message cost 100 us more under Open MPI 4.** It reads its queue until that is empty, and only then sees that its wait is over. The provider slept in that last read. A million sends took 117 s, and then 9.
+  I first blamed the release of short sends, and limited that to 32 for each wait. That limit stays, since a released send costs its receiver a round trip, but I did not measure it alone.
+- A waiting untagged message ended every wait before it had polled, even while there was no room for it. MPICH's long puts hung.
+- A loop of probes always had an answer to read, so nothing else was ever completed in it. I found that by reading.
+- The drop-in took Debian's MPICH, which it is linked with, for a profiling layer in front of conda-forge's.
