@@ -28,7 +28,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 # Nobody needs both MPIs, and whoever needs one has it already.
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), libstdc++6 (>= 12), libgcc-s1")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "openmpi-bin | mpich, python3-numpy, gfortran")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "openmpi-bin | mpich, libpmix2, python3-numpy, netcdf-bin, gfortran")
 file(WRITE ${PROJECT_BINARY_DIR}/debian/triggers "activate-noawait ldconfig\n")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_BINARY_DIR}/debian/triggers)
 include(CPack)

@@ -223,6 +223,7 @@ class Launcher::Parts : private PlaceActions {
     if (!is_closing() && !is_interrupted()) answer_reruns();
     // Once a tick at most: thousands of processes may end at once, and each time all are looked at.
     if (signals_.take_news_of_children() || share_.holds_an_end()) share_.collect();
+    if (mpi_) take_orders();  // A rank's end may have left one, and no other rank.
     if (!is_closing()) {
       if (!is_interrupted()) host_watch_.tick(host_.standby());
       tend_input();

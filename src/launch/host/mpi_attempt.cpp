@@ -30,6 +30,11 @@ StopOrder MpiAttempt::meant_by(StopOrder order) {
   return {kLostANode, "a node that had ranks was lost", UINT32_MAX, StopOrder::Kind::mishap};
 }
 
+StopOrder MpiAttempt::stop_by_signal() {
+  return {StopOrder::kSaved, "it had its stop signal, and can be resumed", 0,
+          StopOrder::Kind::at_checkpoint};
+}
+
 void MpiAttempt::seat_ranks() {
   const JobSpec& job = launcher_.job;
   membership::Decision first{.dead = job.map.dead_nodes()};
@@ -117,11 +122,7 @@ void MpiAttempt::supervise(std::span<const NodeId> dead) {
   if (own.order && own.order->ends_only_an_attempt() && ++ticks_since_failure_ > kTicksToDie)
     launcher_.actions.kill_ranks();
   if (own.stopped) return;
-  if (own.stops_at_checkpoint) {
-    return launcher_.actions.order_stop({StopOrder::kSaved,
-                                         "it had its stop signal, and can be resumed", 0,
-                                         StopOrder::Kind::at_checkpoint});
-  }
+  if (own.stops_at_checkpoint) return launcher_.actions.order_stop(stop_by_signal());
   if (std::string why = loss(dead); !why.empty())
     launcher_.actions.order_stop({kLostANode, std::move(why), 1, StopOrder::Kind::mishap});
 }

@@ -33,6 +33,7 @@ class MpiAttempt {
   // lost a node, and the program's own MPI_Abort never does.
   static constexpr int kLostANode = bootstrap::StopOrder::kUnavailable;
   static bootstrap::StopOrder meant_by(bootstrap::StopOrder order);
+  static bootstrap::StopOrder stop_by_signal();
 
  private:
   void judge(const PlaceFacts::Prepared& prepared);

@@ -39,7 +39,8 @@ std::string LineSocket::take_line(std::size_t size) {
   return line;
 }
 
-void LineSocket::follow(std::function<void(const std::string&)> hear) {
+void LineSocket::follow(std::function<void(const std::string&)> hear, std::function<void()> closed) {
+  closed_ = std::move(closed);
   hear_ = std::move(hear);
   read_next();
 }
@@ -47,7 +48,7 @@ void LineSocket::follow(std::function<void(const std::string&)> hear) {
 void LineSocket::read_next() {
   asio::async_read_until(socket_, asio::dynamic_buffer(unread_), '\n',
                          [self = shared_from_this()](asio::error_code error, std::size_t size) {
-                           if (error) return;
+                           if (error) return self->closed_ ? self->closed_() : void();
                            self->hear_(self->take_line(size));
                            self->read_next();
                          });

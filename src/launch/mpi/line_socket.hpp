@@ -20,7 +20,7 @@ class LineSocket : public std::enable_shared_from_this<LineSocket> {
   // It blocks, and so is only for a first line. Empty if that does not come in time.
   std::string read_now(std::chrono::seconds patience);
   // Lines come without their newline.
-  void follow(std::function<void(const std::string&)> hear);
+  void follow(std::function<void(const std::string&)> hear, std::function<void()> closed = {});
   void send(std::string line);
 
  private:
@@ -30,6 +30,7 @@ class LineSocket : public std::enable_shared_from_this<LineSocket> {
 
   asio::local::stream_protocol::socket socket_;
   std::function<void(const std::string&)> hear_;
+  std::function<void()> closed_;
   std::string unread_;
   std::deque<std::string> unsent_;
 };

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "launch/host/mpi_attempt.hpp"
 #include "launch/mpi/rank_notes.hpp"
 #include "launch/mpi/variables.hpp"
 
@@ -56,6 +57,11 @@ Rank MpiRanks::adapt(CommandLine& command, ProcessNumber process) {
 void MpiRanks::judge(const ProcessInfo& process, Exit& exit, bool is_job_ending) const {
   using Kind = bootstrap::StopOrder::Kind;
   if (process.rank == ProcessInfo::kNoRank || is_job_ending) return;
+  // A scheduler's warning may have reached the rank before the launcher has passed it on.
+  if (mailbox_.read(bootstrap::Mailbox::kStopAtCheckpoint)) {
+    exit.expected = true;
+    return void(mailbox_.order_stop(MpiAttempt::stop_by_signal()));
+  }
   std::string how = exit.describe();
   if (exit.status() == 0 && mailbox_.read(note_of_open_mpi(process.rank))) {
     exit.code = 1;

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/printable.hpp"
+#include "bootstrap/mailbox.hpp"
 #include "launch/mpi/line_socket.hpp"
 #include "launch/mpi/pmix_lines.hpp"
 #include "launch/mpi/start_server.hpp"
@@ -27,10 +28,13 @@ class PmixServer : public StartServer {
       throw std::runtime_error(pmix_program() + " did not start");
     }
     variables_ = *variables;
-    socket_->follow([this, &fences = terms.fences, ranks = terms.ranks.size()](const auto& line) {
+    const auto enter = [this, &fences = terms.fences, ranks = terms.ranks.size()](const auto& line) {
       fences.enter(ranks, base::from_printable<std::string>(line).value(), [this](const auto& all) {
         socket_->send(base::to_printable(fmt::to_string(fmt::join(all, ""))));
       });
+    };
+    socket_->follow(enter, [folder = terms.folder] {
+      bootstrap::Mailbox(folder).order_stop(bootstrap::StopOrder::mishap("a PMIx server has died"));
     });
   }
 

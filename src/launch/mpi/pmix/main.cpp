@@ -3,6 +3,7 @@
 #include <pmix_server.h>
 
 #include <algorithm>
+#include <csignal>
 #include <deque>
 #include <iostream>
 #include <mutex>
@@ -54,9 +55,21 @@ void end_fence(std::string data) {
   done(PMIX_SUCCESS, kept->empty() ? nullptr : kept->data(), kept->size(), context, release, kept);
 }
 
+// Open MPI 5 sends its messages for the user this way.
+void print(const pmix_proc_t* process, const pmix_info_t* entries, std::size_t count,
+           const pmix_info_t* /*wishes*/, std::size_t /*wish_count*/, pmix_op_cbfunc_t done,
+           void* context) {
+  for (const pmix_info_t& entry : std::span(entries, count)) {
+    if (entry.value.type == PMIX_STRING)
+      std::fprintf(stderr, "rank %d says:\n%s\n", rank_of(process), entry.value.data.string);
+  }
+  if (done != nullptr) done(PMIX_SUCCESS, context);
+}
+
 pmix_server_module_t callbacks() {
   pmix_server_module_t module{};
   module.fence_nb = enter_fence;
+  module.log = print;
   module.client_connected = [](const pmix_proc_t* process, void*, pmix_op_cbfunc_t, void*) {
     launcher().leave(note_of_open_mpi(rank_of(process)));
     return PMIX_OPERATION_SUCCEEDED;
@@ -142,6 +155,8 @@ PmixVariables start() {
 }
 
 void serve() {
+  // A scheduler may signal all processes, and ranks that then save still need this one.
+  for (const int signal : {SIGTERM, SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
   std::string line;
   std::getline(std::cin, line);
   const std::optional<PmixJob> given = base::from_printable<PmixJob>(line);
