@@ -58,7 +58,7 @@ def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
     with zipfile.ZipFile(os.path.join(wheel_directory, name), "w") as wheel:
         for path, data in contents.items():
             entry = zipfile.ZipInfo(path)
-            runs = "/scripts/" in path or path.endswith(".sbatch")
+            runs = "/scripts/" in path or path.endswith((".sbatch", "/gridcast-pmix"))
             entry.external_attr = (0o100755 if runs else 0o100644) << 16
             wheel.writestr(entry, data, zipfile.ZIP_DEFLATED)
     return name
