@@ -376,7 +376,7 @@ void check_and_complete(RunOptions& options) {
                settings.checkpoint_folder.string());
   }
   options.needs_every_rank = settings.keeps_checkpoints || settings.spares.has_spares() ||
-      options.job.mpi != launch::MpiHost::none;
+                             options.job.mpi != launch::MpiHost::none;
   options.job.map = settings.first_map();
   options.job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
   if (options.job.state.empty()) options.job.state = settings.state;

@@ -50,8 +50,8 @@ class AnMpiJob(MpiTest):
 
     def test_is_one_job_under_slurm(self) -> None:
         self.end_at(5)
-        job = self.spawn(SOURCE / "tests/launch/private-slurm", "srun", "--nodes", 2, GRIDCAST, "run", "--mpi", "openmpi",
-                         "--grid", "2x2", "--key-file", self.key, "--", self.model)
+        job = self.spawn(SOURCE / "tests/launch/private-slurm", "srun", "--nodes", 2, GRIDCAST, "run",
+                         "--mpi", "openmpi", "--grid", "2x2", "--key-file", self.key, "--", self.model)
         self.assertIn(bits(5, 4), self.assertEnds(job))
 
     def test_ends_with_any_rank_that_fails_and_says_how(self) -> None:

@@ -52,7 +52,7 @@ class PreparingMitgcm(PrepareTest):
     def write(self, suffix: str, step: int, tiles: tuple[str, ...] = TILES) -> None:
         for tile in tiles:
             for package in ("pickup_cd", "pickup"):
-                (self.folder / f"{package}.{suffix}{tile}.data").write_bytes(bytes([step]) * (8 if tile else 16) * 3 * 8)
+                (self.folder / f"{package}.{suffix}{tile}.data").write_bytes(bytes([step]) * (192 if tile else 384))
                 (self.folder / f"{package}.{suffix}{tile}.meta").write_text(
                     f" nDims = [ 2 ];\n dimList = [\n 8, 1, {4 if tile else 8},\n 2, 1, 2\n ];\n"
                     f" dataprec = [ 'float64' ];\n nrecords = [ 3 ];\n timeStepNumber = [ {step} ];\n"

@@ -283,8 +283,8 @@ std::string AttemptGathering::try_to_found(Survey survey) {
   has_enough_since_ = had_enough_since.value_or(elapsed());
   // It has waited for the rest before it gave up, or before it got its place among standbys.
   // An MPI job leaves its attempt for any machine that is lost.
-  const bool follows_a_loss =
-      named_.has_given_up || (launcher_.job.mpi != MpiHost::none && named_.last_attempt.number != 0);
+  const bool follows_a_loss = named_.has_given_up || (launcher_.job.mpi != MpiHost::none &&
+                                                      named_.last_attempt.number != 0);
   const bool has_waited =
       launcher_.standby || (follows_a_loss && *has_enough_since_ < kWaitForTheRest);
   const Duration wait = has_waited ? kSettling : kWaitForTheRest;
@@ -334,7 +334,8 @@ StartVerdict AttemptGathering::seek() {
   backs_off_until_ = named_.last_change + back_off(survey.fruitless);
   tend_disk(survey.described.command == own_.command || launcher_.gossip.newest_offer());
   // A machine that is away may have what the restore has lacked, so it gets one attempt more.
-  const bool is_exhausted = named_.has_failed && named_.prepare.empty() && survey.fruitless >= named_.most_fruitless_attempts;
+  const bool is_exhausted = named_.has_failed && named_.prepare.empty() &&
+                            survey.fruitless >= named_.most_fruitless_attempts;
   is_last_try_ = is_exhausted && std::ranges::all_of(launcher_.statuses(), has_read_its_disk);
   if (const std::optional<StartVerdict> verdict = consider_offers()) return *verdict;
   if (const std::string why = objection(survey); !why.empty()) {

@@ -183,7 +183,8 @@ bool HostMachine::is_recording_end() const {
 
 // The next is then not held up for a silent machine, whose results nobody needs.
 bool HostMachine::has_failed_attempt() const {
-  return (named_ != nullptr || is_mpi()) && place().own.order && place().own.order->ends_only_an_attempt();
+  return (named_ != nullptr || is_mpi()) && place().own.order &&
+         place().own.order->ends_only_an_attempt();
 }
 
 void HostMachine::supervise() {
@@ -202,7 +203,8 @@ void HostMachine::supervise() {
     watch_attempt();
   }
   if (is_mpi() && !facts.is_interrupted && state_ != HostState::ending)
-    launch_->mpi.supervise(named_ != nullptr ? launch_->attempt->watch.dead() : std::vector<NodeId>());
+    launch_->mpi.supervise(named_ != nullptr ? launch_->attempt->watch.dead()
+                                             : std::vector<NodeId>());
   const bool has_given_up = !launch_->ending.gave_up.empty();
   if (has_given_up) held.actions.kill_ranks();
   watch_joining();

@@ -91,10 +91,10 @@ void MpiAttempt::judge(const PlaceFacts::Prepared& prepared) {
 
   const std::string failure = has_failed ? "the command of --prepare " + prepared.failure : "";
   if (!gives_up) return launcher_.actions.order_stop({1, failure});
-  launcher_.actions.order_stop(StopOrder::for_now(
-      1, fmt::format("{} in a row gained no step (see --attempts){}{}",
-                     observe::counted(progress.in_vain, "attempt"), has_failed ? ", and " : "",
-                     failure)));
+  launcher_.actions.order_stop(
+      StopOrder::for_now(1, fmt::format("{} in a row gained no step (see --attempts){}{}",
+                                        observe::counted(progress.in_vain, "attempt"),
+                                        has_failed ? ", and " : "", failure)));
 }
 
 // Ranks that wait in MPI_Init or MPI_Finalize, or that compute, would not notice it themselves.

@@ -60,8 +60,8 @@ struct EndLetter {
 
 // What the commands of --prepare have shown (mpi_attempt.hpp). All launchers repeat the newest.
 struct Progress {
-  std::uint64_t attempt = 0;  // The last for which one has ended,
-  bool may_begin = false;     // and whether that may start its ranks.
+  std::uint64_t attempt = 0;          // The last for which one has ended,
+  bool may_begin = false;             // and whether that may start its ranks.
   std::optional<std::uint64_t> step;  // The highest so far.
   std::uint64_t in_vain = 0;          // Attempts since the one that reached it.
 

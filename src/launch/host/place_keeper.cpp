@@ -163,7 +163,9 @@ std::string PlaceKeeper::objection() {
 
 bool PlaceKeeper::try_to_found() {
   // Somebody who starts the hosts one by one does not mean the last to be replaced.
-  const Duration wait = 2 * lost_after_;
+  // But an MPI job founds its next attempt for every machine that is lost.
+  const bool follows_a_loss = job_.mpi != MpiHost::none && has_seen_it_run();
+  const Duration wait = follows_a_loss ? lost_after_ : 2 * lost_after_;
   const Duration for_host = job_.named ? wait : job_.cluster.patience / 2;
   const std::vector<HostNumber> founders =
       places_.founders({for_host, std::min(wait, for_host), job_.named != nullptr});

@@ -39,7 +39,8 @@ std::string LineSocket::take_line(std::size_t size) {
   return line;
 }
 
-void LineSocket::follow(std::function<void(const std::string&)> hear, std::function<void()> closed) {
+void LineSocket::follow(std::function<void(const std::string&)> hear,
+                        std::function<void()> closed) {
   closed_ = std::move(closed);
   hear_ = std::move(hear);
   read_next();

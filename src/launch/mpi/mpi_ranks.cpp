@@ -69,8 +69,8 @@ void MpiRanks::judge(const ProcessInfo& process, Exit& exit, bool is_job_ending)
   }
   if (exit.status() == 0) return;
   const bool was_killed = exit.status() == Exit{.signal = SIGKILL}.status();
-  mailbox_.order_stop({exit.status(), process.name() + ' ' + how, 0,
-                       was_killed ? Kind::mishap : Kind::failure});
+  mailbox_.order_stop(
+      {exit.status(), process.name() + ' ' + how, 0, was_killed ? Kind::mishap : Kind::failure});
 }
 
 }  // namespace gridcast::launch

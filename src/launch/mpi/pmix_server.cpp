@@ -1,5 +1,6 @@
-// PMIx, which Open MPI speaks. libpmix runs in a process of its own (pmix/main.cpp), for one attempt.
-// So the `gridcast` command needs no such library, and has none of its threads and handlers.
+// PMIx, which Open MPI speaks. libpmix runs in a process of its own (pmix/main.cpp), for one
+// attempt. So the `gridcast` command needs no such library, and has none of its threads and
+// handlers.
 #include <fmt/format.h>
 
 #include <csignal>
@@ -28,7 +29,8 @@ class PmixServer : public StartServer {
       throw std::runtime_error(pmix_program() + " did not start");
     }
     variables_ = *variables;
-    const auto enter = [this, &fences = terms.fences, ranks = terms.ranks.size()](const auto& line) {
+    const auto enter = [this, &fences = terms.fences,
+                        ranks = terms.ranks.size()](const auto& line) {
       fences.enter(ranks, base::from_printable<std::string>(line).value(), [this](const auto& all) {
         socket_->send(base::to_printable(fmt::to_string(fmt::join(all, ""))));
       });

@@ -25,9 +25,8 @@ std::optional<PlaceFacts::Prepared> Preparation::collect() {
   if (exit->status() != 0) return PlaceFacts::Prepared{.failure = exit->describe()};
   PlaceFacts::Prepared prepared;
   const std::vector<std::string_view> words = config::words(last_line_, " \t\r");
-  if (words.size() != 1 ||
-      std::from_chars(words[0].begin(), words[0].end(), prepared.step) !=
-          std::from_chars_result{words[0].end(), std::errc()}) {
+  if (words.size() != 1 || std::from_chars(words[0].begin(), words[0].end(), prepared.step) !=
+                               std::from_chars_result{words[0].end(), std::errc()}) {
     prepared.failure = "did not print the number of a step as its last line";
   }
   return prepared;

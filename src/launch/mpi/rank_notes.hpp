@@ -1,5 +1,5 @@
-// What the servers of PMIx and PMI note of a rank, in the launcher's mailbox. They do so before they
-// answer the rank, so the launcher has it by the time that the rank ends.
+// What the servers of PMIx and PMI note of a rank, in the launcher's mailbox. They do so before
+// they answer the rank, so the launcher has it by the time that the rank ends.
 #pragma once
 
 #include <fmt/format.h>

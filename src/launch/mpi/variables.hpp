@@ -9,7 +9,8 @@ namespace gridcast::launch {
 std::map<std::string, std::string> mpi_variables(MpiHost host);
 std::string pmix_program();
 
-// How the names begin of what srun or mpirun may have told the launcher. A rank must not find those.
+// How the names begin of what srun or mpirun may have told the launcher. A rank must not find
+// those.
 std::vector<std::string> variables_of_other_starters();
 
 }  // namespace gridcast::launch

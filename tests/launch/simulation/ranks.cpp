@@ -138,7 +138,8 @@ void RankModel::run_mpi_program(Job& job, const Processes& awake, const Processe
     return std::ranges::count(majority, rank.lock().get()) > 0;
   };
   if (!std::ranges::all_of(job.mpi_ranks, is_here)) {
-    if (!majority.empty() && (job.lacks_a_rank_for += kStep) > 20s)
+    job.lacks_a_rank_for += kStep;
+    if (!majority.empty() && job.lacks_a_rank_for > 20s)
       majority[0]->order = {MpiAttempt::kLostANode, "a rank aborted"};
     return;
   }

@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 using Words = std::vector<std::string_view>;
 
 constexpr std::array<std::string_view, 16> kStates{
-    "joining", "waiting", "unavailable", "opening", "gathering", "seeking", "claiming", "preparing", "running",
-    "leaving", "ending",  "closing",     "closed",  "displaced", "telling", "exited"};
+    "joining",  "waiting",   "unavailable", "opening", "gathering", "seeking",
+    "claiming", "preparing", "running",     "leaving", "ending",    "closing",
+    "closed",   "displaced", "telling",     "exited"};
 constexpr std::array<std::string_view, 15> kBlows{
     "reboot",       "shut-down", "pause",     "pause-launcher",     "cut",
     "lack-port",    "hang-disk", "fill-disk", "break-disk",         "unmount-disk",
@@ -155,7 +156,8 @@ std::string Scene::text() const {
       "seed {}\nhosts {}\nstandbys {}\nspares {}\n{}work {}ms\nlatency {}ms\n", seed, hosts,
       standbys, spares, shares_folder ? "shared-folder\n" : "", work / 1ms, latency / 1ms);
   if (prepare)
-    text += fmt::format("prepare {}ms\nfailed-prepares {}\nattempts {}\n", *prepare / 1ms, failed_prepares, attempts);
+    text += fmt::format("prepare {}ms\nfailed-prepares {}\nattempts {}\n", *prepare / 1ms,
+                        failed_prepares, attempts);
   for (const TimedBlow& event : events) {
     text += event.when ? fmt::format("when {}", name_of(*event.when)) : "after";
     text += fmt::format(" {}ms {} h{}", event.delay / 1ms, name_of(event.blow),

@@ -142,8 +142,9 @@ PmixVariables start() {
   PmixVariables variables;
   for (const Rank rank : job.ranks) {
     process.rank = rank;
-    check(PMIx_server_register_client(&process, ::geteuid(), ::getegid(), nullptr, nullptr, nullptr),
-          "register a rank");
+    check(
+        PMIx_server_register_client(&process, ::geteuid(), ::getegid(), nullptr, nullptr, nullptr),
+        "register a rank");
     char** entries = nullptr;
     check(PMIx_server_setup_fork(&process, &entries), "make a rank's variables");
     for (; *entries != nullptr; ++entries) {
