@@ -7,7 +7,7 @@ import signal
 from collections.abc import Iterable
 from pathlib import Path
 
-from harness import GRIDCAST, PATIENCE, SOURCE, JobTest, Process, main, within
+from harness import GRIDCAST, PATIENCE, SOURCE, JobTest, Process, main, unsanitized, within
 
 SAVED = 75
 # The newest step of which all four ranks have a file.
@@ -22,6 +22,7 @@ def bits(steps: int, ranks: int) -> str:
     return f"step {steps} has the bits {functools.reduce(operator.xor, states)}\n"
 
 
+@unsanitized
 class MpiTest(JobTest):
     def setUp(self) -> None:
         super().setUp()
