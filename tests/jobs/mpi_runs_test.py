@@ -61,6 +61,10 @@ class AnMpiJob(MpiTest):
             job = self.launch("--mpi", "openmpi", "--grid", "1x3", "--spares", 1, "--", self.model, how)
             self.assertIn(f"the job was ended, because rank 1 {story}", self.assertEnds(job, code))
 
+    def test_fails_if_its_program_is_of_another_mpi(self) -> None:
+        job = self.launch("--mpi", "mpich", "--grid", "1x2", "--", "true")
+        self.assertIn("exited without calling mpich's MPI_Init", self.assertEnds(job, 1))
+
     def test_ends_when_a_machine_is_lost(self) -> None:
         jobs = [self.launch("--mpi", "openmpi", "--grid", "3x1", *self.cluster(machine, 3), "--", self.model)
                 for machine in range(3)]

@@ -63,9 +63,14 @@ void MpiRanks::judge(const ProcessInfo& process, Exit& exit, bool is_job_ending)
     return void(mailbox_.order_stop(MpiAttempt::stop_by_signal()));
   }
   std::string how = exit.describe();
-  if (exit.status() == 0 && mailbox_.read(note_of_open_mpi(process.rank))) {
+  const auto stage =
+      static_cast<MpiStage>(mailbox_.read_number(note_of_mpi_stage(process.rank)).value_or(0));
+  if (exit.status() == 0 && stage != MpiStage::finalized) {
     exit.code = 1;
-    how = "exited without calling MPI_Finalize";
+    // A program of another MPI would have run as a job of one rank.
+    how = stage == MpiStage::initialized
+              ? "exited without calling MPI_Finalize"
+              : fmt::format("exited without calling {}'s MPI_Init", name_of(job_.mpi));
   }
   if (exit.status() == 0) return;
   const bool was_killed = exit.status() == Exit{.signal = SIGKILL}.status();

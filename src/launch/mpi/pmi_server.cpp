@@ -46,11 +46,11 @@ class PmiServer : public StartServer {
   std::string answer(Rank rank, Pairs request) {
     const std::string& command = request["cmd"];
     if (command == "init") {
-      launcher_.leave(note_of_open_mpi(rank));
+      note_mpi_stage(launcher_, rank, MpiStage::initialized);
       return "response_to_init pmi_version=1 pmi_subversion=1 rc=0";
     }
     if (command == "finalize") {
-      launcher_.remove(note_of_open_mpi(rank));
+      note_mpi_stage(launcher_, rank, MpiStage::finalized);
       return "finalize_ack rc=0";
     }
     if (command == "get_maxes") return "maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024";

@@ -8,8 +8,14 @@
 
 namespace gridcast::launch {
 
-// It is there from MPI_Init to MPI_Finalize.
-inline std::string note_of_open_mpi(Rank rank) { return fmt::format("in-mpi-{}", rank); }
+enum class MpiStage : std::uint8_t { none, initialized, finalized };
+
+// It is a number, so that a full disk has room for it.
+inline std::string note_of_mpi_stage(Rank rank) { return fmt::format("mpi-stage-{}", rank); }
+
+inline void note_mpi_stage(const bootstrap::Mailbox& launcher, Rank rank, MpiStage stage) {
+  launcher.leave_number(note_of_mpi_stage(rank), static_cast<int>(stage));
+}
 
 // 0 would be a success, and 69 is the provider's (host/mpi_attempt.hpp).
 inline void note_mpi_abort(const bootstrap::Mailbox& launcher, Rank rank, int given) {

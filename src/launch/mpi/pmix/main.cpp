@@ -71,11 +71,11 @@ pmix_server_module_t callbacks() {
   module.fence_nb = enter_fence;
   module.log = print;
   module.client_connected = [](const pmix_proc_t* process, void*, pmix_op_cbfunc_t, void*) {
-    launcher().leave(note_of_open_mpi(rank_of(process)));
+    note_mpi_stage(launcher(), rank_of(process), MpiStage::initialized);
     return PMIX_OPERATION_SUCCEEDED;
   };
   module.client_finalized = [](const pmix_proc_t* process, void*, pmix_op_cbfunc_t, void*) {
-    launcher().remove(note_of_open_mpi(rank_of(process)));
+    note_mpi_stage(launcher(), rank_of(process), MpiStage::finalized);
     return PMIX_OPERATION_SUCCEEDED;
   };
   module.abort = [](const pmix_proc_t* process, void*, int code, const char*, pmix_proc_t*,
