@@ -15,6 +15,8 @@ class ProvidedRank {
   virtual void sleep_while(bool (*waits)()) = 0;
   // The program has made its last call. Returns once all ranks have, and meanwhile calls `poll`.
   virtual void finish(void (*poll)()) = 0;
+  // As when a message has failed so. It does not return.
+  virtual void end_attempt(const Outcome& failure) = 0;
 
  protected:
   ~ProvidedRank() = default;

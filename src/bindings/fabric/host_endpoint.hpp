@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "ending.hpp"
 #include "gridcast/message_queue.hpp"
 #include "gridcast/provided_rank.hpp"
 #include "transfers.hpp"
@@ -22,6 +23,7 @@ class HostEndpoint final : public ProvidedRank {
   Communicator& world() override { return world_; }
   void sleep_while(bool (*waits)()) override { host_waits_ = waits; }
   void finish(void (*poll)()) override;
+  void end_attempt(const Outcome& failure) override { ofi::end_attempt(failure); }
 
   // Returns `use(transfers)`, which no other thread has meanwhile.
   auto with_transfers(auto use) {

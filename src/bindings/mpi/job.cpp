@@ -38,6 +38,7 @@ Job* the_job = nullptr;
 
 RunningJob job_of(Communicator& world) {
   const Split copy = client::DropInAccess::duplicate_aside(world, "mpi");
+  end_attempt_after_a_loss(copy.outcome);
   if (!copy.outcome) throw JoinError(copy.outcome.message());
   return {world, copy.communicator.value()};
 }

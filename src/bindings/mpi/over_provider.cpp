@@ -40,4 +40,11 @@ void find_provider() {
 
 ofi::ProvidedRank* provided_rank() { return the_rank; }
 
+void end_attempt_after_a_loss(const Outcome& outcome) {
+  const Error error = outcome.error();
+  const bool is_the_programs = error == Error::none || error == Error::mismatch ||
+                               error == Error::refused || error == Error::deadline_missed;
+  if (the_rank != nullptr && !is_the_programs) the_rank->end_attempt(outcome);
+}
+
 }  // namespace gridcast::mpi

@@ -13,6 +13,9 @@ void require_host_with_libfabric();
 // and it does not.
 void find_provider();
 ofi::ProvidedRank* provided_rank();  // Null under any other launcher.
+// Over the provider, ends the attempt if the call failed for a lost node. To the launcher, an error
+// that the program heard of would be the program's own failure.
+void end_attempt_after_a_loss(const Outcome& outcome);
 
 // While one lasts, this thread is in a call of the host's that blocks, so the provider may sleep.
 class BlockingCall {

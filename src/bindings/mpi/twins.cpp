@@ -10,6 +10,7 @@
 #include "access.hpp"
 #include "finalize_watch.hpp"
 #include "job.hpp"
+#include "over_provider.hpp"
 #include "split_node.hpp"
 
 namespace gridcast::mpi {
@@ -214,6 +215,7 @@ Communicator Twin::open_subgroup(Communicator& parent) {
       parent, fmt::format("{:016x}", id_), ranks, [](Request& request) {
         return wait_beside_host([&](auto pause) { return request.wait_for(pause); });
       });
+  end_attempt_after_a_loss(split.outcome);
   if (!split.communicator) fail_for_good(split.outcome.message());
   return std::move(*split.communicator);
 }

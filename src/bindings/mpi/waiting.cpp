@@ -4,6 +4,7 @@
 
 #include "access.hpp"
 #include "host.hpp"
+#include "over_provider.hpp"
 
 namespace gridcast::mpi {
 
@@ -20,10 +21,12 @@ Outcome outcome_of(Communicator& communicator, Call call, Errands* errands) {
   call.zero_copy = true;  // To the program this is a blocking call.
   // A program's operations meet only if its own threads call at once, as they would on the host.
   Request request = client::DropInAccess::start_out_of_turn(communicator, call);
-  return wait_beside_host([&](auto pause) {
+  Outcome outcome = wait_beside_host([&](auto pause) {
     if (errands != nullptr) errands->serve();
     return request.wait_for(pause);
   });
+  end_attempt_after_a_loss(outcome);
+  return outcome;
 }
 
 void Errands::run(const std::function<void()>& errand) {
