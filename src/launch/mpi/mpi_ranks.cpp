@@ -35,7 +35,7 @@ void MpiRanks::seat(const Holders::Moves& seats, RunId run) {
 Rank MpiRanks::adapt(CommandLine& command, ProcessNumber process) {
   const auto seat = unstarted_.extract(process);
   if (!seat) {
-    command.file = "/proc/self/exe";
+    command.file = own_command();
     command.arguments = {"gridcast", "spare"};
     command.open_file = -1;
     return ProcessInfo::kNoRank;

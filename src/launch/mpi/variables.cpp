@@ -11,7 +11,7 @@ namespace fs = std::filesystem;
 
 // `name` is as in a build folder. An installation has it in `folder`, below that of the libraries.
 fs::path own_file(const fs::path& name, const fs::path& folder, std::string_view package) {
-  const fs::path beside = fs::read_symlink("/proc/self/exe").parent_path();
+  const fs::path beside = fs::path(own_command()).parent_path();
   if (fs::exists(beside / name)) return beside / name;
   fs::path installed =
       (beside / GRIDCAST_LIBRARIES_FROM_COMMAND / folder / name).lexically_normal();
@@ -58,6 +58,11 @@ std::map<std::string, std::string> mpi_variables(MpiHost host) {
   preloaded = own_file("libgridcast_" + name + ".so", "", "lib" + name + "-dev");
   if (const char* const others = std::getenv("LD_PRELOAD")) preloaded += fmt::format(":{}", others);
   return variables;
+}
+
+std::string own_command() {
+  static const std::string path = fs::read_symlink("/proc/self/exe");  // Later it may be "deleted".
+  return path;
 }
 
 std::string pmix_program() { return own_file("gridcast-pmix", "gridcast", "libpmix-dev"); }
