@@ -9,6 +9,7 @@
 #include "cli/job_options.hpp"
 #include "config/settings.hpp"
 #include "launch/cluster/rerun.hpp"
+#include "launch/files/launcher_process.hpp"
 #include "launch/files/spool.hpp"
 #include "launch/host/founders.hpp"
 #include "launch/input/input_mark.hpp"
@@ -138,15 +139,16 @@ void tell_those_away_of_end(const launch::NamedRun& named) {
   if (!named.letter) return;
   std::vector<std::string> hosts;
   for (const auto& [host, port] : named.letter->ports) hosts.push_back(host);
-  // systemd kills whatever a service's main process leaves behind. But `gridcast stop` waits for
-  // it.
+  // systemd kills whatever a service's main process leaves behind. But one that stayed after a
+  // pause could not be started again.
   const char* const service = std::getenv("SYSTEMD_EXEC_PID");
   if (service == nullptr || std::to_string(::getpid()) != service ||
-      named.state != storage::RunState::finished) {
+      named.state == storage::RunState::open) {
     return launch::send_messenger_with(*named.letter);
   }
   fmt::print(stderr, "gridcast: staying for up to a day, to tell {}\n", launch::first_few(hosts));
   launch::listen_for_stop_while_finishing(nullptr);
+  launch::LauncherProcess::count_as_ended();
   launch::deliver(*named.letter);
 }
 

@@ -59,20 +59,15 @@ class AMachineThatMissedTheEnd(TroubledRun, Site):
         late = self.start(1)
         self.assertIsNotNone(late.exit_code(PROMISED_SECONDS), late.output())
 
-    @known_issue(
-        "stop or signal",
-        trigger="Under systemd, a machine is away when its named run is stopped.",
-        effect="Once back, it waits for the others for ever.",
-        way_round="Stop its unit, or start another machine's.",
-    )
     def test_hears_of_a_stop_under_systemd(self) -> None:
         self.entries = {at: ["sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"] for at in range(4)}
         self.go_on_without_it()
-        self.on(0, "stop")
+        self.assertIsNotNone(self.on(0, "stop").exit_code())
         for machine in self.machines.values():
-            self.must_end(machine, STOPPED)
+            self.assertTrue(machine.says(f"to tell {self.host(1)}"), machine.output())
         self.end_what_the_services_left()
         self.assert_hears_of_it()
+        self.assert_all_end(STOPPED)
 
     @known_issue(
         "stop or signal",

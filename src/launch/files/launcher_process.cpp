@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/prctl.h>
+
+#include <fstream>
 
 #include "launch/files/job_locator.hpp"
 #include "os/process_handle.hpp"
@@ -12,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kProcess = "process";
+constexpr const char* kNameOnceEnded = "gridcast-tells";
 
 // An id means something only in its own namespace.
 std::string note_of(int process) {
@@ -24,6 +28,8 @@ std::string note_of(int process) {
 void LauncherProcess::leave_note(const bootstrap::Mailbox& mailbox) {
   mailbox.leave(kProcess, note_of(::getpid()));
 }
+
+void LauncherProcess::count_as_ended() { ::prctl(PR_SET_NAME, kNameOnceEnded); }
 
 LauncherProcess::LauncherProcess(fs::path folder)
     : folder_(std::move(folder)), note_(note_in(folder_)) {
@@ -39,6 +45,9 @@ bool LauncherProcess::runs() {
   if (has_my_launcher(folder_)) return true;
   pollfd end{.fd = handle_.get(), .events = POLLIN};
   if (!handle_ || ::poll(&end, 1, 0) > 0) return false;
+  std::string name;
+  std::ifstream(fmt::format("/proc/{}/comm", note_.substr(0, note_.find(' ')))) >> name;
+  if (name == kNameOnceEnded) return false;
   for (const fs::path& next : running_launchers(folder_.parent_path())) {
     if (bootstrap::Mailbox(next).read(kProcess) == note_) folder_ = next;
   }

@@ -11,6 +11,8 @@ class LauncherProcess {
   // For such a command, in each of its folders.
   static void leave_note(const bootstrap::Mailbox& mailbox);
   static std::string note_in(const std::filesystem::path& folder);  // Empty for other commands.
+  // For one that only stays to tell others of the end, and so need not be waited for.
+  static void count_as_ended();
 
   explicit LauncherProcess(std::filesystem::path folder);
 

@@ -164,6 +164,7 @@ void HostMachine::enter_closed() {
   // The others' last words may tell that most disks have the finish after all.
   if (named_->unrecorded_finish && launch_->attempt->end) launch_->attempt->end->note_if_recorded();
   launch_->attempt->spoilers.conclude();
+  disk_at_close_ = held.own.named.disk;
   held.actions.show({named_->command.name, "its attempt has ended"});
   // The next launcher gets what this one was asked too late. A stop at a checkpoint is kept so only
   // where it was asked for. The others go by NamedRun::record_at_request.
@@ -219,6 +220,7 @@ void HostMachine::enter_telling(const Parting& parting) {
   const DiskReport own = standby_->own().disk.report;
   disk_.forget();
   const std::optional<DiskReport>& other = parting.record;
+  if (other) named_->state = other->state();
   if (other &&
       (own.listing.newest_run_record != other->listing.newest_run_record || own.is_provisional)) {
     disk_.start(
@@ -248,7 +250,11 @@ void HostMachine::tell() {
   // What it has just said must have time to leave.
   const bool have_all_heard = standby_->tell_of_end(exit_code_) && ticks_ > entered_at_ + 2;
   if (!have_all_heard && !is_late) return;
-  if (named_ != nullptr) named_->letter = standby_->end_letter();
+  if (named_ != nullptr) {
+    // Its disk may have been unmounted since it took the end.
+    const DiskReport& now = standby_->own().disk.report;
+    named_->letter = standby_->end_letter(now.command == 0 ? disk_at_close_ : now);
+  }
   enter_exited(exit_code_);
 }
 

@@ -295,13 +295,8 @@ std::optional<EndLetter> HostMachine::end_letter() const {
     const Machine& machine = held.layout.machines[at];
     if (at == held.layout.self) continue;
     if (other.disk.listing.disk == disk.listing.disk) return std::nullopt;
-    // It has written the finish, but has left the attempt before it heard that most disks have.
-    const LauncherStatus& last = held.statuses()[at];
-    const bool has_gone = last.left || last.saw_the_end || !held.gossip.is_in_reach(at);
-    const bool is_in_doubt =
-        named_->state == RunState::finished && has_gone && !other.knows_the_end;
     const bool is_pause = named_->state == RunState::open;
-    if (is_pause ? disk.paused.contains(named_->lives_heard[at]) : !other.has_ended || is_in_doubt)
+    if (is_pause ? disk.paused.contains(named_->lives_heard[at]) : !other.knows_the_end)
       ports[machine.host] = machine.address.port;
   }
   return named_->letter_to(std::move(ports), held.facts.secret, disk);

@@ -55,6 +55,14 @@ struct EndLetter {
   std::map<std::string, std::uint16_t> ports;  // By host.
   std::string secret;                          // Of the key on that port.
   DiskReport disk;
+  std::map<std::string, int> calls_left = {};  // To the hosts that seem to have had it.
+
+  // A launcher that is just closing takes a letter and drops it, so its host is called again.
+  void note_call(const std::string& host, bool was_taken) {
+    constexpr int kMoreCalls = 2;
+    if (was_taken) calls_left.try_emplace(host, kMoreCalls + 1);
+    if (calls_left.contains(host) && --calls_left[host] <= 0) ports.erase(host);
+  }
   auto fields() { return std::tie(folder, ports, secret, disk); }
 };
 

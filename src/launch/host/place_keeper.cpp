@@ -56,7 +56,7 @@ void PlaceKeeper::look() {
   if (!own_.has_begun) own_.disk = disk_.probe(own_.run != RunId::none);
   if (own_.run == RunId::none && should_come_last()) own_.disk.fitness = Fitness::unfit;
   own_.disk_stalls = disk_.stalls();
-  if (job_.named) job_.named->heard_end = facts_.roster.heard_end;
+  if (job_.named && facts_.roster.heard_end) job_.named->heard_end = facts_.roster.heard_end;
   own_.has_unrecorded_finish = job_.named && job_.named->unrecorded_finish;
   own_.input = facts_.input;
   own_.latest_tenure = places_.latest_tenure();

@@ -46,7 +46,7 @@ class PlaceKeeper {
   // At the end. Hosts without a place have no other way to hear of it.
   void note_failure(const bootstrap::StopOrder& failure);
   bool tell_of_end(int code);  // Returns whether all have heard.
-  std::optional<EndLetter> end_letter() const;
+  std::optional<EndLetter> end_letter(const DiskReport& disk) const;
 
   // As of the last look.
   const HostStanding& own() const { return own_; }

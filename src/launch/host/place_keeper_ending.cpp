@@ -101,21 +101,22 @@ bool PlaceKeeper::tell_of_end(int code) {
 }
 
 // A host that shares this one's folder reads the end there.
-std::optional<EndLetter> PlaceKeeper::end_letter() const {
-  if (!(own_.has_begun || job_.named->records_the_end) || places_.shares_its_disk(self_))
-    return std::nullopt;
-  const DiskReport& disk = own_.disk.report;
+std::optional<EndLetter> PlaceKeeper::end_letter(const DiskReport& disk) const {
+  const NamedRun& named = *job_.named;
+  const bool is_witness = own_.has_begun || named.records_the_end || followed_run_ != 0;
+  if (!is_witness || places_.shares_its_disk(self_)) return std::nullopt;
   std::map<std::string, std::uint16_t> ports;
   for (HostNumber host = 0; host < names_.size(); ++host) {
     const HostStanding& other = places_.hosts()[host].standing;
     const bool has_the_end =
         other.disk.report.listing.newest_run_record == disk.listing.newest_run_record &&
         !other.disk.report.is_provisional;
-    const bool is_pause = job_.named->state == storage::RunState::open;
-    if (!other.exit_code && (is_pause ? disk.paused.contains(other.life) : !has_the_end))
+    const bool is_pause = disk.state() == storage::RunState::open;
+    if (host != self_ &&
+        (is_pause ? !other.exit_code && disk.paused.contains(other.life) : !has_the_end))
       ports[names_[host]] = pool_.port;
   }
-  return job_.named->letter_to(std::move(ports), pool_.secret, disk);
+  return named.letter_to(std::move(ports), pool_.secret, disk);
 }
 
 // A standby runs no launcher, so it would not fail by itself.

@@ -21,20 +21,20 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLongestErrand = 24h;
 constexpr Duration kRound = 2s;
+constexpr Duration kLongestAbsence = 30s;  // Of the sender's folder.
 
-bool is_still_true(const EndLetter& letter) try {
-  return storage::CheckpointFolder(letter.folder).examine().newest_run_record ==
-         letter.disk.listing.newest_run_record;
+// None if it shows no record, as when it is unmounted or has been emptied.
+storage::Stamp newest_in(const std::string& folder) try {
+  return storage::CheckpointFolder(folder).examine().newest_run_record;
 } catch (const std::runtime_error&) {
-  return false;
+  return {};
 }
 
-// Gives the hosts that have still not had it.
-std::vector<std::string> call_once(const EndLetter& letter, std::vector<std::string> hosts) {
+void call_once(EndLetter& letter) {
   const config::Key key(std::as_bytes(std::span(letter.secret)));
   asio::io_context io;
   std::map<std::string, std::shared_ptr<LauncherChannel>> calls;
-  for (const std::string& host : hosts) {
+  for (const auto& [host, port] : letter.ports) {
     const std::optional<std::string> address = look_up_address(host);
     if (!address) continue;
     const auto source = [message = std::optional(HostGossip::news_of_end(letter.disk))]() mutable {
@@ -42,26 +42,26 @@ std::vector<std::string> call_once(const EndLetter& letter, std::vector<std::str
     };
     auto& call = calls[host] = std::make_shared<LauncherChannel>(asio::ip::tcp::socket(io), key);
     call->call(
-        {asio::ip::make_address(*address), letter.ports.at(host)}, [](auto) {}, source);
+        {asio::ip::make_address(*address), port}, [](auto) {}, source);
     call->finish();
   }
   io.run_for(kRound);
-  for (const auto& [host, call] : calls) {
-    if (call->proven() && !call->open()) std::erase(hosts, host);
-  }
-  return hosts;
+  for (const auto& [host, call] : calls) letter.note_call(host, call->proven() && !call->open());
 }
 
 }  // namespace
 
-void deliver(const EndLetter& letter) {
-  std::vector<std::string> hosts;
-  hosts.reserve(letter.ports.size());
-  for (const auto& [host, port] : letter.ports) hosts.push_back(host);
+void deliver(EndLetter letter) {
   const Time latest = Time::clock::now() + kLongestErrand;
-  while (Time::clock::now() < latest && is_still_true(letter)) {
-    hosts = call_once(letter, std::move(hosts));
-    if (hosts.empty()) return;
+  for (Time seen_at = Time::clock::now(); Time::clock::now() < latest;) {
+    const storage::Stamp newest = newest_in(letter.folder);
+    if (newest == letter.disk.listing.newest_run_record) {
+      seen_at = Time::clock::now();
+      call_once(letter);
+    } else if (newest != storage::Stamp() || Time::clock::now() > seen_at + kLongestAbsence) {
+      return;
+    }
+    if (letter.ports.empty()) return;
     std::this_thread::sleep_for(kRound);
   }
 }

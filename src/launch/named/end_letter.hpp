@@ -10,8 +10,9 @@
 
 namespace gridcast::launch {
 
-// Returns once all have had it, or the sender's folder has changed, or after a day.
-void deliver(const EndLetter& letter);
+// Returns once all have had it, or the sender's folder has changed, or after a day. It calls
+// nobody while that folder is away.
+void deliver(EndLetter letter);
 // Has `gridcast messenger` do that, in a session of its own. That command calls the second.
 void send_messenger_with(const EndLetter& letter);
 void deliver_letter_in_standard_input();

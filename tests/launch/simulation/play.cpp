@@ -91,7 +91,7 @@ class Play {
       call->finish();
       world_.after(2s, [this, call, letter, name = host] {
         if (call->proven()) mail_[machine_named(name)].has_had_letter = true;
-        if (call->proven() && !call->open()) letter->ports.erase(name);
+        letter->note_call(name, call->proven() && !call->open());
         call->close();
       });
     }
