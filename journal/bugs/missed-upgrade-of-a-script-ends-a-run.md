@@ -8,6 +8,7 @@
 
 **Fix.** A named run's launchers compare `digest_of_scripts()` as part of the build. As among nodes, a script that only one machine has does not count.
 
-**Still open.** A launcher does not see libraries, imported modules, or a program that a script starts. If an upgrade of those misses a machine, attempts still fail in `join()`, until the run is given up (`jobs.ARunBehindAScript.waits_for_a_machine_that_missed_the_upgrade_of_a_library`).
+**Libraries and modules.** A launcher does not see those, or a program that a script starts. So each node notes its digests as it joins, and after an attempt with no first map the launchers compare them too (`bootstrap/loaded_code.hpp`).
+That costs one attempt. A launcher cannot make such a digest again, so it forgets it once any of the files changes. It also does after an hour, since a wrapper may copy them from elsewhere, and each hour then costs an attempt.
 
-**Test.** `jobs.ARunBehindAScript.waits_for_a_machine_that_missed_its_upgrade`.
+**Tests.** `jobs.ARunBehindAScript.*`.

@@ -9,6 +9,7 @@
 #include "base/checksum.hpp"
 #include "bootstrap/admin.hpp"
 #include "bootstrap/attempt_note.hpp"
+#include "bootstrap/loaded_code.hpp"
 #include "bootstrap/local_socket.hpp"
 #include "bootstrap/modules.hpp"
 #include "bootstrap/scripts.hpp"
@@ -139,6 +140,12 @@ JobConfig JobConfig::from_files(const config::Settings& given, bool is_second_pr
     job.command = own_command_digest();
     job.build = fmt::format("{:x} {:x}", os::own_build_digest(), own_script_digest());
     job.modules = own_modules_digest(settings.modules);
+    if (const Mailbox launcher(settings.mailbox);
+        settings.slot() == 0 && AttemptNote::read(launcher)) {
+      LoadedCode::leave(launcher,
+                        fmt::format("build={:x} {}", base::checksum(job.build), job.modules),
+                        settings.modules);
+    }
   }
   job.variables = own_variables_digest(settings, job.key);
   if (const auto digest = Mailbox(settings.mailbox).read(Mailbox::kVariables))

@@ -143,6 +143,9 @@ class Launcher::Parts : private PlaceActions {
     tick();
     io_.run();
     signals_.stop_listening();
+    if (job_.named && has_started_)
+      job_.named->loaded =
+          own_.joined ? bootstrap::LoadedCode() : bootstrap::LoadedCode::read(mailbox_);
     Ending ending = host_.ending();
     ending.signal = signals_.interruption();
     if (stranded_)

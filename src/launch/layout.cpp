@@ -16,6 +16,7 @@
 #include "config/starters.hpp"
 #include "config/variables.hpp"
 #include "launch/cluster/hosts.hpp"
+#include "launch/host/named_run.hpp"
 #include "launch/process/held_program.hpp"
 #include "os/first_readings.hpp"
 #include "os/unavailable.hpp"
@@ -404,7 +405,10 @@ Identity identity_of(const JobSpec& job, const JobLayout& layout, const std::str
   std::vector<std::string> command = job.program;
   const HeldProgram& program = HeldProgram::named(command.front());
   identity.build = program.digest();
-  if (job.named) identity.scripts = bootstrap::digest_of_scripts(program.path(), command);
+  if (job.named) {
+    identity.scripts =
+        bootstrap::digest_of_scripts(program.path(), command) + job.named->loaded.current_words();
+  }
   identity.command_here = base::checksum(base::encode(command));
   command.front() = std::filesystem::path(command.front()).filename();
   identity.command = base::checksum(base::encode(command));

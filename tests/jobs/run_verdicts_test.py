@@ -4,7 +4,7 @@ import signal
 from unittest import mock
 
 import requeueing_test
-from harness import GRIDCAST, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, main, unsanitized, wait_until
 from machine_room import send
 from steered_run import LACKS_MACHINES, SAVED, SteeredRun
 from troubled_run import TroubledRun
@@ -59,12 +59,6 @@ class ARunBehindAScript(TroubledRun):
 
     # journal/bugs/missed-upgrade-of-a-script-ends-a-run.md
     @unsanitized
-    @known_issue(
-        "stranded run",
-        trigger="One machine of a named run misses the upgrade of a library or a Python module.",
-        effect="Each attempt fails in `join()`, until the run is given up.",
-        way_round="Upgrade that machine, or leave it out, and resume.",
-    )
     def test_waits_for_a_machine_that_missed_the_upgrade_of_a_library(self) -> None:
         self.plan(3, "--attempts", 2, "--may-differ", "PWD", "--", "sh", "start.sh")
         self.install_library(1, 0, 1, 2)
@@ -75,6 +69,18 @@ class ARunBehindAScript(TroubledRun):
         wait_until(lambda: "waiting, because this machine and" in self.output() or "was given up" in self.output(),
                    "the run's fate")
         self.assertNotIn("was given up", self.output())
+        self.install_library(7, 2)
+        self.assertTrue(self.goes_on(), self.output())
+
+    @unsanitized
+    def test_goes_on_without_a_machine_that_missed_the_upgrade_of_a_library(self) -> None:
+        self.plan(3, "--spares", 1, "--may-differ", "PWD", "--", "sh", "start.sh")
+        self.install_library(1, 0, 1, 2)
+        self.under_way()
+        self.cut_power()
+        self.install_library(7, 1, 2)
+        self.start_all()
+        self.assertTrue(self.machines[1].says("] confirmed"), self.output())
 
 
 class TheFinishOfANamedRun(TroubledRun):

@@ -20,7 +20,8 @@ struct Identity {
   std::uint64_t build = 0;
   std::uint64_t variables = 0;  // Of launchers_variables().
   bool programs_differ = false;
-  std::string scripts = {};  // In a named run: bootstrap::digest_of_scripts(). Part of the build.
+  // In a named run: bootstrap::digest_of_scripts(), and LoadedCode's words. Part of the build.
+  std::string scripts = {};
 
   bool operator==(const Identity&) const = default;
   auto fields() {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/checksum.hpp"
+#include "bootstrap/loaded_code.hpp"
 #include "bootstrap/mailbox.hpp"
 #include "grid/holders.hpp"
 #include "launch/host/identity.hpp"
@@ -105,6 +106,7 @@ struct NamedRun {
   bool has_lacked_input = false;    // In its last attempt, rank 0 went to a machine without that.
   Time last_change;                 // When its ranks last started or ended.
   bool has_given_up = false;        // That attempt.
+  bootstrap::LoadedCode loaded;     // By its ranks in that attempt, if it had no first map.
   Duration claim_patience = std::chrono::seconds(15);  // It doubles whenever it has run out.
   // Attempts in a row in which the program failed soon. It may have saved the same state in each.
   std::uint64_t early_failures = 0;
