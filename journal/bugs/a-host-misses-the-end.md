@@ -23,6 +23,8 @@ They had one fault in common: each sender guessed who would not need a letter. N
 | 37063 | The senders' disks were unmounted as they exited. | They send what they saw before. A messenger outlasts 30 s without its folder. |
 | 89892 | All who had ranks had rebooted, and only a standby had seen the attempt. | It sends letters too. |
 
+That rule at first left a messenger in 2 of 25 runs with no fault, on six hosts with slow disks. So a launcher now waits for those in reach to confirm what they have written, and the simulator checks that.
+
 The scenes are in `tests/launch/simulation/scenes`. Under systemd, `resume` now stays to tell of a stop too. It changes its process's name, by which `gridcast stop` knows not to wait.
 
 **Still open** is a host with an empty folder, such as a standby that has never had a place, and was down at the end. It cannot tell a letter about its own run from one about an earlier run of that name, whose folder somebody has yet to empty.

@@ -66,8 +66,9 @@ class AMachineThatMissedTheEnd(TroubledRun, Site):
         for machine in self.machines.values():
             self.assertTrue(machine.says(f"to tell {self.host(1)}"), machine.output())
         self.end_what_the_services_left()
+        self.cut_power(2, 3)  # It may have exited before they call.
         self.assert_hears_of_it()
-        self.assert_all_end(STOPPED)
+        self.assert_all_end(STOPPED, 0, 1)
 
     @known_issue(
         "stop or signal",

@@ -216,7 +216,14 @@ void HostMachine::supervise() {
   if (is_recording_end() || held.gossip.is_thawing()) return;
   for (std::size_t at = 0; at < held.statuses().size(); ++at) {
     const bool counts = has_failed_attempt() ? held.gossip.is_in_reach(at) : !held.gossip.lost(at);
-    if (counts && !held.statuses()[at].idle) return;
+    const LauncherStatus& other = held.statuses()[at];
+    if (counts && !other.idle) return;
+    // Its disk is about to confirm the end, and then it needs no letter.
+    if (own.named.knows_the_end && other.named.has_ended && !other.named.knows_the_end &&
+        other.named.disk.state() == named_->state && !other.saw_the_end && !other.left &&
+        held.gossip.is_in_reach(at)) {
+      return;
+    }
   }
   enter_closing(true);
 }

@@ -74,6 +74,9 @@ class Play {
     machine.exit_code = code;
     if (code == 0 || code == StopOrder::kStopped) mail_[at].has_told_the_end = true;
     first_exit_at_ = std::min(first_exit_at_, world_.now());
+    const auto is_an_order = [](const TimedBlow& it) { return it.blow >= Blow::stop; };
+    if (letter && events_.size() <= 1 && std::ranges::all_of(events_, is_an_order))
+      world_.complain("a messenger was left with no fault");
     if (letter) deliver(at, machine.letter = std::make_shared<EndLetter>(*letter));
     machine.restarts_soon = code == StopOrder::kUnavailable;
     if (machine.restarts_soon) mail_[at].lost_at = world_.now();
