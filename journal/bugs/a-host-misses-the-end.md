@@ -24,6 +24,7 @@ They had one fault in common: each sender guessed who would not need a letter. N
 | 89892 | All who had ranks had rebooted, and only a standby had seen the attempt. | It sends letters too. |
 
 That rule at first left a messenger in 2 of 25 runs with no fault, on six hosts with slow disks. So a launcher now waits for those in reach to confirm what they have written, and the simulator checks that.
+That check at first also failed 136 of 100,000 schedules in which a stop met the start or the finish. Some disk then lacks the end, so the letter is due, and the check now leaves those out. Such a messenger may stay for its day.
 
 The scenes are in `tests/launch/simulation/scenes`. Under systemd, `resume` now stays to tell of a stop too. It changes its process's name, by which `gridcast stop` knows not to wait.
 

@@ -74,8 +74,7 @@ class Play {
     machine.exit_code = code;
     if (code == 0 || code == StopOrder::kStopped) mail_[at].has_told_the_end = true;
     first_exit_at_ = std::min(first_exit_at_, world_.now());
-    const auto is_an_order = [](const TimedBlow& it) { return it.blow >= Blow::stop; };
-    if (letter && events_.size() <= 1 && std::ranges::all_of(events_, is_an_order))
+    if (letter && (events_.empty() || (events_.size() == 1 && was_asked_mid_run_)))
       world_.complain("a messenger was left with no fault");
     if (letter) deliver(at, machine.letter = std::make_shared<EndLetter>(*letter));
     machine.restarts_soon = code == StopOrder::kUnavailable;
@@ -122,6 +121,9 @@ class Play {
     const bool was_calm = passing_ == 0 && world_.now() > world_.changed_at + 20s;
     world_.changed_at = world_.now();
     asked_.reset();
+    // One that meets the start or the finish leaves some disk without the end.
+    const Duration age = world_.now() - began_;
+    was_asked_mid_run_ = event.blow >= Blow::stop && age > 4s && age < world_.scene.work;
     for (const std::size_t at : event.machines) {
       Machine& machine = machines_[at];
       site_.promises.note_blow(event.blow, at);
@@ -255,6 +257,8 @@ class Play {
   std::size_t next_ = 0;  // Of the events,
   bool is_due_ = false;   // and whether its time is set.
   int passing_ = 0;       // Blows that last now, but not for ever.
+  const Time began_ = world_.now();
+  bool was_asked_mid_run_ = false;  // To stop, by the last blow.
   Time first_exit_at_ = kNever;
   std::optional<Blow> asked_;  // The last blow, if it asked a healthy run to stop.
 };
