@@ -4,8 +4,6 @@
 namespace gridcast::checkpoint {
 namespace {
 
-constexpr std::size_t kPiecesWithStandIns = 4;
-
 // The others have this outcome too, so with no memory for it the rank dies.
 Outcome stopped_outcome(const OutcomeData& end) noexcept {
   const auto report = std::make_shared<OutcomeData>(end);
@@ -45,7 +43,7 @@ Outcome CheckpointSteps::save() {
   Agenda agenda;
   Outcome outcome = agree_on(agenda);
   const Time began = store_.settings.now();  // No rank is waited for from here on.
-  if (!failed(outcome)) outcome = copy_in_pieces(agenda.has_stand_ins ? kPiecesWithStandIns : 1);
+  if (!failed(outcome)) outcome = copy_in_pieces(agenda.pieces);
   if (failed(outcome)) return outcome;
   note_confirmation();
   const Time now = store_.settings.now();
@@ -83,19 +81,20 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
         sizes_ = store_.sizes;
         sizes_.resize(ranks_);
         damage = damage_to_tell();
+        const std::uint32_t pieces = store_.pieces_wanted(image().size(), packed_.has_value());
         own = {word != sizes_[self_] || petition.wish != Wish::stay,
-               !store_.confirmed.escrow.list().empty() && !disk_ && each_has_one_partner(),
+               pieces > 1 && each_has_one_partner() ? pieces : 1,
                static_cast<std::uint32_t>(damage.size())};
         word |= std::size_t{petition.packed()} << kPetitionShift;
         return maximum(std::as_bytes(std::span(own)), std::as_writable_bytes(std::span(any)));
       }).wait();
-  const auto [has_news, has_stand_ins, damage_size] = any;
+  const auto [has_news, most_pieces, damage_size] = any;
   // New partners may give a rank two copies, which cannot come in pieces.
-  agenda.has_stand_ins = has_stand_ins != 0 && damage_size == 0;
+  agenda.pieces = damage_size == 0 ? most_pieces : 1;
   // So may those of a replay that this step has waited for.
-  if (agenda.has_stand_ins && !failed(outcome)) {
+  if (agenda.pieces > 1 && !failed(outcome)) {
     era_ = session_.latest_era();
-    agenda.has_stand_ins = era_->replay == 0 || each_has_one_partner();
+    if (era_->replay != 0 && !each_has_one_partner()) agenda.pieces = 1;
   }
   if (!failed(outcome) && damage_size != 0)
     outcome = hear_of_damage(std::move(damage), damage_size);
@@ -113,7 +112,7 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
   return outcome;
 }
 
-// With several pieces, a stand-in whose image keeps its size has room for only one in its draft.
+// With several pieces, a rank whose image keeps its size has room for only one in its draft.
 // A lone thread cannot change its state in a blocking call, so the whole can be packed afterwards.
 Outcome CheckpointSteps::copy_in_pieces(std::size_t count) {
   Outcome outcome;
@@ -235,7 +234,7 @@ Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>&
   store_.outgoing = {};
   const std::size_t whole = sizes[self_];
   const std::size_t length = piece.length(whole);
-  const bool packs_afterwards = !packed_ && !store_.confirmed.escrow.list().empty() &&
+  const bool packs_afterwards = !packed_ && store_.pieces_wanted(whole, false) > 1 &&
                                 store_.confirmed.own.bytes().size() == whole;
   if (piece.number == 0) {
     if (packed_) {
@@ -246,7 +245,8 @@ Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>&
     draft.copies.make_room_for(copies_to_keep(sizes), memory_);
   }
   const auto input = draft.own.bytes().subspan(packs_afterwards ? 0 : piece.offset(whole), length);
-  pattern_ = {.name = pattern_name(with_damage(piece.count == 1 ? "copy" : "piece").c_str(), sizes),
+  const std::string name = piece.count == 1 ? "copy" : "piece of " + std::to_string(piece.count);
+  pattern_ = {.name = pattern_name(with_damage(name.c_str()).c_str(), sizes),
               .sends = {{partners()[self_], length}},
               .receives = draft.copies.list()};
   for (PeerCount& coming : pattern_.receives) coming.count = piece.length(coming.count);

@@ -108,7 +108,7 @@ class CheckpointSteps {
   };
   // What a blocking save must know of all ranks.
   struct Agenda {
-    bool has_stand_ins = false;
+    std::size_t pieces = 1;
     bool stops = false;
     Wish own_wish = Wish::stay;
     std::vector<Petition> petitions;  // By rank, or empty if all stay.

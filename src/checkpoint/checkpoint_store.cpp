@@ -79,10 +79,25 @@ bool CheckpointStore::has_open_request() const {
   return request && !request->session->await(*request, Duration(), Session::Asker::library);
 }
 
+// Each piece costs a commit, which only a long image is worth. A stand-in holds a state more, so it
+// needs the room most. The disk's thread may be reading the image that the pieces would replace.
+std::uint32_t CheckpointStore::pieces_wanted(std::size_t size, bool is_packed) const {
+  constexpr std::size_t kLongImage = 32 << 20;
+  if (settings.uses_disks()) return 1;
+  const bool is_long = size >= kLongImage && !is_packed;
+  if (confirmed.escrow.list().empty()) return is_long ? 4 : 1;
+  return is_long ? 16 : 4;
+}
+
 void CheckpointStore::warm_draft() try {
   if (!memory.has_real_bytes()) return;
   for (const auto images : {&CheckpointShare::own, &CheckpointShare::copies}) {
-    (draft.*images).make_room_for((confirmed.*images).list(), memory);
+    std::vector<PeerCount> list = (confirmed.*images).list();
+    if (images == &CheckpointShare::own && !list.empty()) {
+      const std::uint32_t pieces = pieces_wanted(list[0].count, false);
+      list[0].count = (list[0].count + pieces - 1) / pieces;
+    }
+    (draft.*images).make_room_for(std::move(list), memory);
     std::ranges::fill((draft.*images).bytes(), std::byte{});
   }
 } catch (const std::bad_alloc&) {

@@ -78,6 +78,8 @@ class CheckpointStore final : public client::CheckpointLayer {
   }
   // With none open: the share that is the draft once this has caught up.
   CheckpointShare& unused() { return is_draft_confirmed_ ? confirmed : draft; }
+  // In how many a blocking save of this rank's image should go, so that its draft holds only one.
+  std::uint32_t pieces_wanted(std::size_t size, bool is_packed) const;
   // Gives the draft its memory now, if there is any to be had, so that no save touches fresh pages.
   void warm_draft();
   FailureDomains domains(const engine::NewEra& era) const;
