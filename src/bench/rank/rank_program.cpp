@@ -83,6 +83,7 @@ class Stay {
         history_writer_(rank_, gauges.admitted(world.statistics()), history_writer()) {
     if (const RankTable ranks = environment.ranks(); ranks.holders().has_spares())
       history_writer_.joined_with_spares(environment.process(), ranks);
+    world.set_zero_copy(true);  // The state is this thread's, though it may have helpers.
     add_team(workload::Over::all, std::move(world));
   }
 
