@@ -35,12 +35,13 @@ LocalRanks::LocalRanks(const config::Settings& settings, os::Poller& poller,
     shared.board.shared_choice = block->offset;
   }
   // With spares or checkpoints, a fault elsewhere holds up or fails every call. A trace shows each.
-  if (!shared.board.ranks_may_spin || settings.spares.has_spares() || settings.keeps_checkpoints ||
+  if (settings.emulate || settings.spares.has_spares() || settings.keeps_checkpoints ||
       settings.trace) {
     return;
   }
   const auto block = shared.heap->allocate(MeetingRoom::bytes_for(settings.ranks_per_node));
   shared.room = {block, new (block->bytes.data()) MeetingRoom{}};
+  shared.room->ranks_share_cores = !shared.board.ranks_may_spin;
   shared.board.meeting_room = block->offset;
 }
 

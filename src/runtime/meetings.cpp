@@ -30,17 +30,32 @@ bool is_worth_trying(int failures, Sequence call) {
   return failures < kFewFailures || call * kGoldenRatio >> 60U == 0;
 }
 
-bool all_arrive(const Side& side, std::uint64_t arrived, os::Spinner& spinner) {
-  // All marks are read in each round, so that their lines travel at once.
-  spinner.spin(kNever, [&] {
-    bool all = true;
-    for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
-      const std::uint64_t mark = side.input(rank).mark.load(std::memory_order_relaxed);
-      if (mark > arrived) return true;
-      all = all && mark == arrived;
-    }
-    return all;
-  });
+// All marks are read each time, so that their lines travel at once.
+bool is_decided(const Side& side, std::uint64_t arrived) {
+  bool all = true;
+  for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
+    const std::uint64_t mark = side.input(rank).mark.load(std::memory_order_relaxed);
+    if (mark > arrived) return true;
+    all = all && mark == arrived;
+  }
+  return all;
+}
+
+// One system call wakes them all, where the node would need one for each rank.
+void sleep_until_decided(const Side& side, std::uint64_t arrived, os::Bell& bell) {
+  constexpr Duration kPatience = std::chrono::milliseconds(1);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (is_decided(side, arrived)) return bell.ring();
+  for (const Time latest = os::clock_now() + kPatience; os::clock_now() < latest;) {
+    const std::uint32_t ticket = bell.arm();
+    if (is_decided(side, arrived)) return;
+    bell.sleep(ticket, latest);
+    if (is_decided(side, arrived)) return;
+  }
+}
+
+// It refuses those that have not.
+bool have_all_arrived(const Side& side, std::uint64_t arrived) {
   for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
     decide(side.input(rank), arrived, arrived + 1);
     if (side.input(rank).mark.load(std::memory_order_acquire) != arrived) return false;
@@ -89,7 +104,7 @@ void combine_by_slices(const client::Meeting& meeting, const Side& side, os::Spi
   }
 }
 
-void work_out(const client::Meeting& meeting, const Side& side, os::Spinner& spinner) {
+void work_out(const client::Meeting& meeting, const Side& side, os::Spinner* spinner) {
   constexpr std::size_t kMostToReadAlone = 8 << 10;  // About the cost of a second wait.
   const engine::CollectiveArgs& call = meeting.call;
   if (call.count == 0) return;
@@ -99,8 +114,8 @@ void work_out(const client::Meeting& meeting, const Side& side, os::Spinner& spi
     return;
   }
   const os::StandardArithmetic arithmetic;
-  if (meeting.input.size() * (side.ranks() - 2) > kMostToReadAlone)
-    return combine_by_slices(meeting, side, spinner);
+  if (spinner != nullptr && meeting.input.size() * (side.ranks() - 2) > kMostToReadAlone)
+    return combine_by_slices(meeting, side, *spinner);
   combine(side, call, 0, meeting.output);
 }
 
@@ -125,7 +140,12 @@ std::optional<std::size_t> Meetings::table_for(const client::Meeting& meeting) {
 
 bool Meetings::meet(const client::Meeting& meeting) noexcept {
   const engine::CollectiveArgs& call = meeting.call;
-  if (call.count * call.element > Side::longest_input(meeting.ranks)) return false;
+  constexpr std::size_t kMostOnSharedCores = 64 << 10;  // Of all ranks, since each reads all.
+  const std::size_t bytes = call.count * call.element;
+  const bool sleeps = room_->ranks_share_cores;
+  if (bytes > Side::longest_input(meeting.ranks) ||
+      (sleeps && bytes * meeting.ranks > kMostOnSharedCores))
+    return false;
   const std::optional<std::size_t> number = table_for(meeting);
   if (!number || !room_->is_open) return false;
   Table& table = tables_[*number];
@@ -141,7 +161,13 @@ bool Meetings::meet(const client::Meeting& meeting) noexcept {
   const os::TouchedBuffers touched(meeting.input, meeting.output);
   fabric::copy_bytes(meeting.input, own.bytes());
   decide(own, arrived, arrived);
-  if (!all_arrive(side, arrived, spinner_)) {
+  if (sleeps) {
+    sleep_until_decided(side, arrived, room_->bells[*number]);
+  } else {
+    spinner_.spin(kNever, [&] { return is_decided(side, arrived); });
+  }
+  if (!have_all_arrived(side, arrived)) {
+    if (sleeps) room_->bells[*number].ring();
     table.failures += table.failures < INT_MAX ? 1 : 0;
     return false;
   }
@@ -150,7 +176,7 @@ bool Meetings::meet(const client::Meeting& meeting) noexcept {
   for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
     if (side.input(rank).fingerprint != fingerprint) return false;
   }
-  work_out(meeting, side, spinner_);
+  work_out(meeting, side, sleeps ? nullptr : &spinner_);
   table.news = {call.communicator, call.sequence + 1};
   ++untold_;
   return true;

@@ -15,6 +15,8 @@
 // Where the inputs are long or many, each rank then works out one slice of a reduction, and shows
 // it to the rest. Nobody depends on that: whoever misses a slice works it out for itself.
 //
+// Ranks that share cores sleep until the last arrives, and meet only for what needs no slices.
+//
 // Invariants, which tests/model/meetings.pml checks:
 //
 // 1. A meeting holds for all ranks or for none. A rank gives up only once it has seen a mark that
@@ -47,6 +49,8 @@ struct MeetingRoom {
   // The node is a member, and no recovery is under way.
   alignas(kApart) std::atomic<bool> is_open;
   std::array<std::atomic<std::uint64_t>, kTables> users;  // 0, or a communicator, for good.
+  bool ranks_share_cores;
+  alignas(kApart) std::array<os::Bell, kTables> bells;  // Only for such ranks.
 };
 
 // Its bytes follow it, so that a short input comes in one cache line with its mark.

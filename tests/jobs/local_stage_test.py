@@ -4,7 +4,7 @@ import os
 import signal
 from pathlib import Path
 
-from harness import JobTest, Process, Ranks, main, unsanitized, wait_until
+from harness import GRIDCAST, JobTest, Process, Ranks, main, unsanitized, wait_until
 
 OTHERS = (0, 2, 3, 4, 5, 6, 7)
 
@@ -92,6 +92,12 @@ class LocalStage(JobTest):
         job = self.launch(*shape, "--", self.program("local_stage"), "meetings")
         if "some met" not in self.assertEnds(job):
             self.skipTest("the ranks have no cores to themselves here, and so never met")
+
+    def test_short_calls_end_alike_and_meet_where_ranks_share_cores(self) -> None:
+        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-3:]))
+        job = self.spawn("taskset", "-c", cores, GRIDCAST, "run", "--grid", "1x2", "--ranks-per-node", 4, "--emulate",
+                         "false", "--", self.program("local_stage"), "meetings")
+        self.assertIn("some met", self.assertEnds(job))
 
     @unsanitized  # LeakSanitizer must trace its own process.
     def test_ranks_need_no_right_to_any_processs_memory(self) -> None:

@@ -88,9 +88,10 @@ TEST(Meetings, ARankTakesTheSlicesThatAreShownAndWorksOutTheRest) {
   for (std::size_t i = 0; i < kCount; ++i) ASSERT_EQ(values[i], i < shown_from ? 3 * (i + 1) : 0);
 }
 
-TEST(Meetings, HoldForAllRanksOrForNone) {
+void expect_all_or_none(bool ranks_share_cores) {
   constexpr Sequence kCalls = 4000;
   const auto room = open_room();
+  room->ranks_share_cores = ranks_share_cores;
   std::array<std::vector<std::optional<std::uint64_t>>, kRanks> results;
   std::array<std::atomic<Sequence>, kRanks> reached{};
   const auto play = [&](Rank rank) {
@@ -114,6 +115,9 @@ TEST(Meetings, HoldForAllRanksOrForNone) {
   for (Sequence number = 0; number < kCalls; ++number)
     ASSERT_EQ(results[0][number].value_or(7 * number), 7 * number);
 }
+
+TEST(Meetings, HoldForAllRanksOrForNone) { expect_all_or_none(false); }
+TEST(Meetings, OfRanksThatSleepHoldForAllOrForNone) { expect_all_or_none(true); }
 
 }  // namespace
 }  // namespace gridcast::runtime
