@@ -1,7 +1,8 @@
 // A model as the documents tell users to write one: timesteps, in batches or not, with saves and
 // restores. It records every outcome, and digests of what it got, saved and was given back.
 //
-// usage: stepper FOLDER KEY=VALUE...   With messages=1, it runs the model of courier.hpp instead.
+// usage: stepper FOLDER KEY=VALUE...   With messages=1, it runs the model of courier.hpp instead,
+// and with replays=1 that of replayed.hpp.
 #include <fcntl.h>
 
 #include <deque>
@@ -12,6 +13,7 @@
 
 #include "courier.hpp"
 #include "line.hpp"
+#include "replayed.hpp"
 #include "step_call.hpp"
 
 namespace audit {
@@ -352,6 +354,7 @@ int main(int argc, char** argv) {
   }
   const char* process = std::getenv("GRIDCAST_PROCESS");
   if (process == nullptr) process = std::getenv("GRIDCAST_RANK");
+  if (options.number("replays") != 0) return audit::take_part<audit::Replayed>(options, process);
   return options.number("messages") != 0 ? audit::take_part<audit::Courier>(options, process)
                                          : audit::take_part<audit::Stepper>(options, process);
 }

@@ -1,0 +1,1 @@
+"""Jobs of client/replayed.hpp: replayable timesteps, and programs that may not be replayed."""
