@@ -65,6 +65,10 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replayed_batch 2 2)
   add_test(NAME model.AMessageKeepsADeathFromBeingReplayedOnlyUntilTheNextSave
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replayed_messages 4 2)
+  add_test(NAME model.AWithdrawnSaveIsMadeAgainUnderTheSameNumbersOnAll
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model withdrawn_save 4)
+  add_test(NAME model.NoMessageCrossesAChangeThatIsToldAgain
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model told_again 4)
   foreach(case order losses late changes saves leaves borrows)
     add_test(NAME model.TwoMessagesKeepTheirRules.${case}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model messages ${case} 2)
@@ -73,7 +77,7 @@ if(SPIN)
     add_test(NAME model.AMessageKeepsItsRulesAsMembersChange.${case}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model messages ${case}+changes 1)
   endforeach()
-  foreach(model holders replay replayed_batch replayed_messages messages)
+  foreach(model holders replay replayed_batch replayed_messages withdrawn_save told_again messages)
     add_test(NAME model.FindsEachPlantedBug.${model}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
   endforeach()
