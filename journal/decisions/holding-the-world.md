@@ -11,7 +11,7 @@ This is the node's side of [replay](replay.md), and the campaigns that check the
 | Whether a report says that the world is held | No. The side's own commit frees it, and a verdict settles that like any call. | |
 | Where a keeper waits for its digests | In `Attempt`, as part of delivery, so `Commit` is unchanged | A further condition in `Commit` |
 | Deadlines | Each open call gets its whole deadline again, since it begins again | Adding the time held. A deadline may have passed while a silent death was being found. |
-| `rank-timeout` | It is longer by twice the checkpoint's age | To pause it, as designed. A newcomer that hung would then hold the job for ever. |
+| `rank-timeout` | It stands still. A limit of at least 10 minutes takes its place, or a newcomer that hung would hold the job for ever. | At first it was only longer by twice the checkpoint's age. But a newcomer also starts its program, which may take longer than any timestep, and was then killed in each life. |
 
 ## What the campaign found
 

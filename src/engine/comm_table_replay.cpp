@@ -76,8 +76,7 @@ void CommTable::hold_world(const membership::Decision& decision, const Map& map,
   open_side();
   context_.holds_world = true;
   context_.replay_log.on_held(context_.now);
-  // A newcomer computes while all others wait, but never for longer than the dead rank did.
-  if (context_.hangs) context_.hangs->allow(2 * verdicts.replay.checkpoint_age);
+  if (context_.hangs) context_.hangs->pause(verdicts.replay.checkpoint_age);
   const Opened world = comms_.front()->opened().begin()->second;
   context_.announce(EventKind::held, CommunicatorId::world, world.next, context_.replay);
   tell_ranks_of_replay(context_, world, decision, map);
@@ -103,7 +102,7 @@ void CommTable::free_world() {
 
 void CommTable::stop_holding() {
   context_.holds_world = false;
-  if (context_.hangs) context_.hangs->allow({});
+  if (context_.hangs) context_.hangs->resume();
 }
 
 void CommTable::forget_replays() {

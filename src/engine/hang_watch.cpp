@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBetweenWords = 1s;
+constexpr Duration kLeastLimitInAReplay = 10min;
 
 }  // namespace
 
@@ -24,6 +25,22 @@ void HangWatch::on_command(Slot slot, const Command& command, Time now) {
              std::holds_alternative<Met>(command)) {
     rank.silent_for = {};
   }
+}
+
+void HangWatch::pause(Duration checkpoint_age) {
+  if (!before_pause_) before_pause_ = ranks_;
+  timeout_ = std::max(config_.timeouts.hang.value(), kLeastLimitInAReplay) + 2 * checkpoint_age;
+}
+
+// A count that began anew meanwhile keeps no more than it had before.
+void HangWatch::resume() {
+  const std::optional<std::vector<Local>> before = std::exchange(before_pause_, std::nullopt);
+  for (Slot slot = 0; before && slot < ranks_.size(); ++slot) {
+    Local& rank = ranks_[slot];
+    rank.silent_for = std::min(rank.silent_for, (*before)[slot].silent_for);
+    rank.waited = {};
+  }
+  timeout_ = config_.timeouts.hang.value();
 }
 
 void HangWatch::note(LastSeen& seen, std::uint64_t key, Time when) {
@@ -114,8 +131,8 @@ std::optional<HangWatch::Hung> HangWatch::hung_rank(const Map& map,
     const auto lacks_it = [&](const auto& stuck) {
       return is_member(slot, CommunicatorId{stuck.first}) && !rank.requests.contains(stuck.first);
     };
-    if (rank.silent_for >= timeout_ + allowed_ &&
-        std::ranges::any_of(stuck_communicators_, lacks_it) && most_are_stuck(map, rank)) {
+    if (rank.silent_for >= timeout_ && std::ranges::any_of(stuck_communicators_, lacks_it) &&
+        most_are_stuck(map, rank)) {
       return Hung{config_.ranks_on(map).rank_of({config_.node, slot}).value(), rank.silent_for};
     }
   }

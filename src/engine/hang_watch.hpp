@@ -11,6 +11,9 @@
 //
 //   Stuck  to the neighbours, each second and at any news, while some node is known to be stuck
 //
+// The timeout stands still in a replay, since a newcomer starts and computes alone. So that one
+// which hangs cannot hold the job for ever, the same rules apply there with a far longer limit.
+//
 // Only a rank's own node judges it. Idle spares pass the word on.
 #pragma once
 
@@ -46,8 +49,9 @@ class HangWatch {
 
   void on_command(Slot slot, const Command& command, Time now);
   void hear(const membership::Stuck& word, Time now);
-  // A rank may be silent for this much longer, while the world is held.
-  void allow(Duration more) { allowed_ = more; }
+  // While the world is held. The dead rank has computed for at most `checkpoint_age`.
+  void pause(Duration checkpoint_age);
+  void resume();
   // Returns what to tell the neighbours.
   std::optional<membership::Stuck> sample(const Sample& sample, Time now);
   std::optional<Hung> hung_rank(const Map& map, const IsMember& is_member) const;
@@ -67,8 +71,8 @@ class HangWatch {
   void note(LastSeen& seen, std::uint64_t key, Time when);
 
   const NodeConfig& config_;
-  const Duration timeout_;
-  Duration allowed_{};
+  Duration timeout_;
+  std::optional<std::vector<Local>> before_pause_;
   std::vector<Local> ranks_;  // By slot.
   LastSeen stuck_nodes_;
   LastSeen stuck_communicators_;

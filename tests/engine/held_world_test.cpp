@@ -102,8 +102,18 @@ TEST_F(HeldWorld, DoesNotTakeANewcomerThatComputesAloneToHaveHung) {
   EXPECT_THAT(failures_, testing::IsEmpty());
 }
 
+TEST_F(HeldWorld, PausesTheTimeoutForANewcomerThatIsSlowToStart) {
+  setup_.timeouts.hang = 5s;
+  newcomers_delays_ = {150s};
+  die_in(1);
+  run();
+  EXPECT_THAT(hung_, testing::IsEmpty());
+  EXPECT_THAT(failures_, testing::IsEmpty());
+}
+
 TEST_F(HeldWorld, ReplacesANewcomerThatHasHung) {
   setup_.timeouts.hang = 5s;
+  setup_.patience = 700s;
   newcomers_delays_ = {1000s};
   die_in(1);
   run();
