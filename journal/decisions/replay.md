@@ -95,7 +95,7 @@ before its call can match, and two newcomers can only be checked together, call 
 
 These rules are reasoned only.
 
-- **Time.** While the world is held, deadlines stand still, and `rank-timeout` is longer by twice the checkpoint's age.
+- **Time.** While the world is held, deadlines and `rank-timeout` stand still.
 - **Several ranks a node.** What they sent each other died with them, so the newcomer's node trades those blocks again. Two dead *nodes* that traded blocks send all back.
 - **`reduce` and `reduce_scatter`**, whose outputs no sender can give again. Spares listen to the whole vector of both.
 - **What spoils a record** until the next save: a failed call, a call on another communicator, a split, or leaving. A rank that has one asks for the era's end as soon as it hears of a takeover.
@@ -132,7 +132,8 @@ A save that it did not foresee is put off by a timestep. Python holds its arrays
 
 That delay first applied to a full record too, which only a scatter's root could foresee. The record then overflowed in the timestep that the save came late by.
 On real 32x33, two of three deaths of `replay.toml` fell in such a timestep, sent all back, and lost 32 s. Simulated ranks have no threads, and small grids' roots had room. All ranks now hear of it a timestep before.
-A record that holds only one timestep still gets no such warning. Nor, by an independent reading, does a newcomer that replays the timestep of the warning.
+That warning missed a record that holds only one timestep, and a newcomer that replayed the timestep of the warning. The cause was the same: a rank that had *not* heard of a full record took it that there was none.
+Now all ranks agree in each timestep how many the smallest record holds, and a rank copies its state unless it knows that to be over twice as many as have been made. So a rank that knows nothing copies, and the warning is gone.
 
 ## What a move costs
 

@@ -155,6 +155,7 @@ class CheckpointSteps {
   struct Timing;
   void add_news_of_node(Timing& own);
   Timing own_timing();
+  bool may_a_record_be_full();
   Outcome agree_on_timing(Timing& all);
   Outcome save_through_replays(std::optional<Outcome> last_try);
   void note_confirmation() noexcept;

@@ -73,6 +73,7 @@ class Replay final : public client::ReplayLayer {
   Newcomer newcomer = Newcomer::no;
   std::optional<Replayer> replayer;
   std::int64_t takeovers = 0;
+  std::optional<std::int64_t> capacity;  // The least of all ranks' records, as last agreed.
   Duration waited{};  // For calls of the world, since the base. A newcomer would be spared that.
 
  private:

@@ -58,6 +58,7 @@ ReplayRecord::ReplayRecord(ImageMemory& memory, const SaveTiming& bounds)
 void ReplayRecord::begin(Sequence base, Rank self, const std::vector<Rank>& kept) {
   adopt({{.sequence = base, .begins_timestep = true}}, self, {});
   for (const Rank rank : kept) digests_[rank];
+  timesteps_ = 1;
 }
 
 void ReplayRecord::adopt(std::vector<CallInRecord> calls, Rank self, Digests own) {
@@ -73,6 +74,7 @@ void ReplayRecord::forget() noexcept {
   open_.clear();
   answered_ = redo_bytes_ = most_redo_bytes_ = 0;
   redone_fence_.reset();
+  timesteps_ = 0;
   digests_.clear();
   sent_.clear();
   for (Room* room : {&heard_, &own_, &received_}) *room = {room->bound};
@@ -193,10 +195,18 @@ void ReplayRecord::add_timestep(Sequence call) {
 void ReplayRecord::count_timestep() {
   for (Room* room : {&heard_, &own_, &received_}) room->used_before_timestep = room->used;
   own_.used += kBytesOfACall;
+  ++timesteps_;
 }
 
-RecordSpace ReplayRecord::space_for_timestep() const {
-  return std::max({heard_.space(), own_.space(), received_.space()});
+std::int64_t ReplayRecord::capacity() const {
+  std::size_t further = INT32_MAX;
+  for (const Room* room : {&heard_, &own_, &received_}) {
+    const std::size_t of_timestep = room->used - room->used_before_timestep;
+    if (of_timestep > room->bound) return 0;
+    if (of_timestep > 0)
+      further = std::min(further, (room->bound - std::min(room->used, room->bound)) / of_timestep);
+  }
+  return timesteps_ + static_cast<std::int64_t>(further);
 }
 
 std::size_t ReplayRecord::count_digests() const {

@@ -54,9 +54,6 @@ struct NextCall {
 // Of one rank: one for each call that has them.
 using Digests = std::vector<std::uint64_t>;
 
-// A replay needs every record to be within every bound, so the greatest of these counts.
-enum class RecordSpace : std::uint8_t { enough, for_only_one, only_after_a_save, not_even_then };
-
 class ReplayRecord {
  public:
   // A rank may keep this share of what a spare may, since it has its checkpoints to keep too.
@@ -85,8 +82,10 @@ class ReplayRecord {
   void note_redo_at_fence(const engine::Finished& success) { redone_fence_ = success.kept_digests; }
   void note_redone(engine::BatchPlace place);  // Its result was the same.
   void add_timestep(Sequence call);
-  void count_timestep();                   // For a newcomer, whose record has it already.
-  RecordSpace space_for_timestep() const;  // For another like the last.
+  void count_timestep();  // For a newcomer, whose record has it already.
+  std::int64_t timesteps() const { return timesteps_; }
+  // How many it can hold, if the rest are like the last. It is 0 if not even one would fit.
+  std::int64_t capacity() const;
   void note_room_of_spares(std::size_t room) {
     heard_.bound = std::min(bounds_.record_bytes, room);
   }
@@ -105,13 +104,6 @@ class ReplayRecord {
     std::size_t bound = 0;
     std::size_t used = 0;
     std::size_t used_before_timestep = 0;
-
-    RecordSpace space() const {
-      const std::size_t of_timestep = used - used_before_timestep;
-      if (of_timestep > bound) return RecordSpace::not_even_then;
-      if (used + of_timestep > bound) return RecordSpace::only_after_a_save;
-      return used + 2 * of_timestep > bound ? RecordSpace::for_only_one : RecordSpace::enough;
-    }
   };
 
   struct OpenCall {
@@ -139,6 +131,7 @@ class ReplayRecord {
   std::size_t most_redo_bytes_ = 0;  // Only these count as used.
   std::map<Rank, Digests> digests_;
   SentBlocks sent_{memory_};
+  std::int64_t timesteps_ = 0;
   Room heard_;  // On each spare.
   Room own_;
   Room received_;  // The blocks that a newcomer would fetch, which may be every other rank's.

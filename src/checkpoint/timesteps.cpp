@@ -8,7 +8,8 @@
 //
 // A rank with other threads must read its state before it waits (pack_if_threads_run_on()). It does
 // so only if it expects a save. If one is due that some such rank did not expect, all put it off
-// until the next timestep. A full record cannot wait, so all hear of that a timestep before.
+// until the next timestep. A full record cannot wait, and may be another rank's. So a rank expects
+// a save unless it knows that every record is less than half full.
 //
 // A save that all ranks have declared is the base of a new record (replay.hpp). A takeover
 // withdraws the open step of a save. If the checkpoint is not yet confirmed, all ranks make the
@@ -43,13 +44,14 @@ struct CheckpointSteps::Timing {
   std::int64_t is_undeclared = 0;
   std::int64_t spoilt_by = 0;  // See number_of_cause().
   std::int64_t wants_base = 0;
-  std::int64_t space = 0;  // A RecordSpace.
+  std::int64_t recorded_timesteps = 0;
+  std::int64_t minus_capacity = 0;  // See ReplayRecord::capacity(). The least counts.
   std::int64_t has_unread_state = 0;
 
   // A job that could replay does not wait for its timer to be able to.
   SaveTimer::Reading with_wish_for_base() const {
     SaveTimer::Reading whole = reading;
-    const bool is_nearly_full = static_cast<RecordSpace>(space) == RecordSpace::only_after_a_save;
+    const bool is_nearly_full = minus_capacity != 0 && recorded_timesteps >= -minus_capacity;
     if ((wants_base != 0 || is_nearly_full) && is_undeclared == 0) whole.must_save = 1;
     return whole;
   }
@@ -65,8 +67,7 @@ void CheckpointSteps::add_news_of_node(Timing& own) {
   if (known->wish != store_.wish_in_last_save && !can_wait) own.reading.must_save = 1;
   session_.under_lock([&, &replay = store_.replay] {
     replay.record.note_room_of_spares(known->room_of_listeners);
-    if (replay.is_recording)
-      own.space = static_cast<std::int64_t>(replay.record.space_for_timestep());
+    if (replay.is_recording) own.minus_capacity = -replay.record.capacity();
   });
 }
 
@@ -79,8 +80,10 @@ CheckpointSteps::Timing CheckpointSteps::own_timing() {
     deaths += replay.takeovers;
     own.spoilt_by = number_of_cause(replay.why_spoilt());
     own.wants_base = replay.wants_base ? 1 : 0;
-    if (replay.is_recording)
-      own.space = static_cast<std::int64_t>(replay.record.space_for_timestep());
+    if (replay.is_recording) {
+      own.recorded_timesteps = replay.record.timesteps();
+      own.minus_capacity = -replay.record.capacity();
+    }
     const auto to_recall = kTimeToRecallAByte * replay.record.bytes_heard();
     if (own.spoilt_by == 0)
       spared = std::max(replay.waited - std::chrono::round<Duration>(to_recall), Duration());
@@ -89,6 +92,15 @@ CheckpointSteps::Timing CheckpointSteps::own_timing() {
       store_.sizes.empty() || store_.is_save_put_off || store_.settings.is_asked_to_stop();
   own.reading = store_.timer.read(store_.settings.now(), deaths, must_save, spared);
   return own;
+}
+
+bool CheckpointSteps::may_a_record_be_full() {
+  bool may_be_full = false;
+  session_.under_lock([&, &replay = store_.replay] {
+    may_be_full = declares_ && replay.is_recording && replay.capacity != 0 &&
+                  2 * replay.record.timesteps() >= replay.capacity.value_or(0);
+  });
+  return may_be_full;
 }
 
 Outcome CheckpointSteps::agree_on_timing(Timing& all) {
@@ -100,7 +112,8 @@ Outcome CheckpointSteps::agree_on_timing(Timing& all) {
     session_.require_no_request("a timestep cannot begin");
     image();
     own = own_timing();
-    if (SaveTimer::is_due(own.with_wish_for_base())) pack_if_threads_run_on();
+    if (SaveTimer::is_due(own.with_wish_for_base()) || may_a_record_be_full())
+      pack_if_threads_run_on();
     if (why_not_packed_) std::rethrow_exception(why_not_packed_);
     own.has_unread_state = !packed_ && may_state_be_destroyed() ? 1 : 0;
     add_news_of_node(own);  // It waits for the node, so it comes last.
@@ -140,6 +153,7 @@ Outcome CheckpointSteps::begin_timestep_with_all() {
   if (failed(outcome)) return outcome;
   if (all.is_undeclared == 0) base_ = outcome.sequence();
   session_.change_record([&, &replay = store_.replay] {
+    if (replay.is_recording) replay.capacity = -all.minus_capacity;
     if (!base_) replay.stop_recording(kUndeclared);
     if (all.spoilt_by != 0) replay.stop_recording(cause_numbered(all.spoilt_by));
     if (replay.is_recording) replay.record.add_timestep(*base_);
@@ -149,9 +163,7 @@ Outcome CheckpointSteps::begin_timestep_with_all() {
     const engine::TimestepBegun news{store_.timer.lag(), all.reading.window};
     session_.change_record([&] { session_.tell_operator(news); });
   }
-  const bool is_due_next =
-      base_ && static_cast<RecordSpace>(all.space) == RecordSpace::for_only_one;
-  store_.is_save_put_off = (is_due || is_due_next) && all.has_unread_state != 0;
+  store_.is_save_put_off = is_due && all.has_unread_state != 0;
   if (is_due && !store_.is_save_put_off) return save_through_replays(save());
   if (packed_) store_.draft.own = std::move(*packed_);  // Its pages are warm.
   return outcome;

@@ -96,6 +96,14 @@ class ADeathIsReplayed(ReplayTest):
         output = self.play("threads", "long_gather", "0@5.11", flags=("--record-size", "6600kB"))
         self.assertReplayed(output, {0: [4]})
 
+    def test_in_a_program_with_threads_whose_roots_record_holds_one_timestep(self) -> None:
+        output = self.play("threads", "long_gather", "0@4.11", "+0@5.11", flags=("--record-size", "3600kB"))
+        self.assertReplayed(output, {0: [4, 5]})
+
+    def test_in_a_program_with_threads_whose_newcomer_has_replayed_until_the_roots_record_was_full(self) -> None:
+        output = self.play("threads", "long_gather", "4@5.3", "0@6.11", flags=("--record-size", "6600kB"))
+        self.assertReplayed(output, {4: [4], 0: [6]})
+
     def test_that_is_silent_and_whose_node_wakes_again(self) -> None:
         self.assertReplayedAndPerhapsHome(self.play("4@4.3?"), 4, 3)
 
