@@ -186,6 +186,9 @@ struct Statistics {
   // The data that the node itself has sent, and what that came to after `compress`.
   std::uint64_t plain_bytes = 0;
   std::uint64_t sent_bytes = 0;
+
+  // If the last takeover sent all ranks back to the checkpoint: why it was not replayed.
+  std::string why_not_replayed;
 };
 
 }  // namespace gridcast

@@ -15,7 +15,8 @@ Statistics Communicator::statistics() const {
                         .port_time_lost = counted.port_time_lost,
                         .pauses = {counted.pauses.begin(), counted.pauses.end()},
                         .plain_bytes = counted.plain_bytes,
-                        .sent_bytes = counted.sent_bytes};
+                        .sent_bytes = counted.sent_bytes,
+                        .why_not_replayed = counted.why_not_replayed};
   for (std::size_t side = 0; side < counted.stalls.size(); ++side) {
     statistics.stalls.at(side) = {counted.stalls[side].begin(), counted.stalls[side].end()};
   }

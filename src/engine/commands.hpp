@@ -487,6 +487,7 @@ struct NodeCounters {
   std::vector<std::string> bulletins;
   std::uint64_t room_of_listeners = UINT64_MAX;  // The least that any has told this node.
   Wish wish = Wish::stay;
+  std::string why_not_replayed;
   std::uint8_t working_links = 0;  // A bit for each Direction, though the map may have cut it.
   // Only a real driver knows these, and the network's counts in `links`. It adds them on the way.
   Duration late{};
@@ -496,7 +497,7 @@ struct NodeCounters {
   auto fields() {
     return std::tie(links, emulated, relayed_bytes, resent_bytes, plain_bytes, sent_bytes, reruns,
                     maps, cuts, dead, moves, port_time_lost, bulletins, wish, working_links, late,
-                    pauses, stalls, room_of_listeners);
+                    pauses, stalls, room_of_listeners, why_not_replayed);
   }
 };
 

@@ -480,7 +480,8 @@ NodeCounters Node::Parts::counted() const {
                        .moves = context_.ranks.holders().moves(),
                        .port_time_lost = router_.port_time_lost(),
                        .bulletins = agreement_.bulletins(),
-                       .wish = wish()};
+                       .wish = wish(),
+                       .why_not_replayed = context_.replay_log.why_last_was_not_replayed()};
   for (const auto& [listener, room] : context_.rooms_of_listeners)
     counted.room_of_listeners = std::min(counted.room_of_listeners, room);
   for (const Direction link : kDirections) {
@@ -534,6 +535,8 @@ Status Node::Parts::status() const {
       .port_time_lost = router_.port_time_lost()};
   status.dead = map.dead_nodes();
   status.replay.heard_since = context_.heard.since();
+  for (const auto& [slot, keepers] : context_.digest_keepers)
+    status.replay.keepers.push_back(keepers.keeper);
   status.replay.record_bytes = context_.heard.bytes();
   const membership::Neighbours& neighbours = agreement_.neighbours();
   for (const Direction link : kDirections) {

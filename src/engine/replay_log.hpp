@@ -22,8 +22,10 @@ struct ReplayStatus {
   std::uint64_t replays = 0;
   std::uint64_t goings_back = 0;
   std::optional<Comeback> last;
+  std::vector<Rank> keepers;  // Of this node's ranks' digests and images.
   auto fields() {
-    return std::tie(outlook, heard_since, record_bytes, held_for, replays, goings_back, last);
+    return std::tie(outlook, heard_since, record_bytes, held_for, replays, goings_back, last,
+                    keepers);
   }
 };
 
@@ -34,6 +36,9 @@ class ReplayLog {
   void on_freed(Time now);
   void on_going_back(Time now, Duration checkpoint_age, std::string why);
   ReplayStatus status(Time now) const;
+  std::string why_last_was_not_replayed() const {
+    return last_ ? last_->why_not_replayed.value_or("") : "";
+  }
 
  private:
   std::map<Slot, ReplayOutlook> outlooks_;

@@ -36,6 +36,7 @@ json takeover_json(const json& takeover, const RankTable& ranks) {
           {"ranks", observe::listed("rank", moved)},
           {"holders", observe::listed_nodes(holders)},
           {"replayed", takeover.value("replayed", false)},
+          {"why_not_replayed", takeover.value("why_not_replayed", "")},
           {"lost", takeover.at("seconds_lost").get<double>()}};
 }
 

@@ -70,6 +70,16 @@ class TheOperator(JobTest):
         result = json.loads((self.folder / "result.json").read_text())
         self.assertEqual(([it["replayed"] for it in result["takeovers"]], result["wrong_results"]), ([True], 0))
 
+    def test_hears_from_a_benchmark_and_its_report_why_a_death_was_not_replayed(self) -> None:
+        (self.folder / "long.toml").write_text(LONG_BLOCKS)
+        bench = self.spawn(GRIDCAST, "bench", "long.toml", "--record-size", "1MB", "--json", "result.json")
+        why = "a rank's record reached its share of `record-size`"
+        self.assertIn(f"it was not replayed, since {why}", self.assertEnds(bench))
+        result = json.loads((self.folder / "result.json").read_text())
+        self.assertEqual([(it["replayed"], it["why_not_replayed"]) for it in result["takeovers"]], [(False, why)])
+        self.assertEnds(self.spawn(GRIDCAST, "report", "result.json", "--output", "report.html"))
+        self.assertIn("record reached its share", (self.folder / "report.html").read_text())
+
 
 if __name__ == "__main__":
     main()

@@ -36,6 +36,7 @@ void Gauges::read(const Statistics& now, NodeId node, PartTotals& totals, Loads&
   for (const auto& [from, to] : now.cut_links) totals.cuts.emplace_back(node_id(from), node_id(to));
   for (const int dead : now.dead_nodes) totals.dead.push_back(node_id(dead));
   for (const auto& [home, holder] : now.moves) totals.moves[node_id(home)] = node_id(holder);
+  totals.why_not_replayed = now.why_not_replayed;
   last_ = now;
 }
 

@@ -58,6 +58,7 @@ void PartTotals::add(PartTotals more) {
   saving = std::max(saving, more.saving);
   restoring = std::max(restoring, more.restoring);
   resumes_at = std::max(resumes_at, more.resumes_at);
+  if (more.epoch > epoch) why_not_replayed = std::move(more.why_not_replayed);
   if (more.epoch > epoch)
     std::tie(epoch, cuts, dead, moves) = std::tie(more.epoch, more.cuts, more.dead, more.moves);
 }

@@ -91,6 +91,7 @@ struct PartTotals {
   std::vector<Link> cuts;    // Of that epoch's map.
   std::vector<NodeId> dead;  // Likewise.
   Holders::Moves moves;
+  std::string why_not_replayed;
   std::uint64_t reruns = 0;  // The most on any node, since each member counts the same one.
   std::uint64_t most_sent_bytes = 0;                             // By any one node.
   std::map<std::pair<NodeId, Direction>, LinkHealth> bad_links;  // As the part ended.
@@ -103,7 +104,7 @@ struct PartTotals {
   auto fields() {
     return std::tie(returns, absent, steps, loops, timings, counters, closers, closed, epoch, cuts,
                     dead, moves, reruns, most_sent_bytes, bad_links, delays, saving, restoring,
-                    resumes_at);
+                    resumes_at, why_not_replayed);
   }
 };
 

@@ -76,13 +76,15 @@ struct Takeover {
   std::vector<Rank> ranks;
   std::vector<NodeId> holders;  // Their new ones.
   double seconds_lost = 0;
-  bool was_replayed = false;  // Otherwise all ranks went back.
+  bool was_replayed = false;     // Otherwise all ranks went back.
+  std::string why_not_replayed;  // If the workload asks for replay.
 };
 
 struct MapInUse {
   Epoch epoch{};
   std::uint32_t timestep = 0;
   Map map;
+  std::string why_not_replayed;  // As in Statistics.
 };
 
 // Timesteps in a row that ended with a node at either end holding the same thing against a link.

@@ -370,7 +370,7 @@ void ResultBuilder::enter_map(const PartTotals& totals, TimestepResult& timestep
   timestep.live_ranks = (map_.live_count() - map_.idle_nodes().size()) * workload_.ranks_per_node;
   timestep.epoch = totals.epoch;
   if (totals.epoch > result_.maps.back().epoch) {
-    result_.maps.push_back({totals.epoch, timestep.timestep, map_});
+    result_.maps.push_back({totals.epoch, timestep.timestep, map_, totals.why_not_replayed});
   }
 }
 

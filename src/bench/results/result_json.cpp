@@ -237,9 +237,13 @@ Json recovery_json(const Recovery& recovery, Time origin) {
 }
 
 Json takeover_json(const Takeover& takeover) {
-  return {{"timestep", takeover.timestep},         {"ranks", takeover.ranks},
-          {"holders", takeover.holders},           {"cause", takeover.cause},
-          {"seconds_lost", takeover.seconds_lost}, {"replayed", takeover.was_replayed}};
+  return {{"timestep", takeover.timestep},
+          {"ranks", takeover.ranks},
+          {"holders", takeover.holders},
+          {"cause", takeover.cause},
+          {"seconds_lost", takeover.seconds_lost},
+          {"replayed", takeover.was_replayed},
+          {"why_not_replayed", takeover.why_not_replayed}};
 }
 
 Json strike_json(const InjectedFault& strike, Time origin) {

@@ -103,6 +103,8 @@ void print_takeovers(const Result& result) {
                observe::listed("rank", takeover.ranks), observe::listed_nodes(takeover.holders),
                takeover.cause, takeover.timestep, takeover.was_replayed ? "was replayed and " : "",
                time_text(takeover.seconds_lost));
+    if (!takeover.why_not_replayed.empty())
+      fmt::print("  it was not replayed, since {}\n", takeover.why_not_replayed);
   }
   if (result.takeovers.size() > kMostListed) fmt::print("and more, which --json lists\n");
   const Map& last = result.maps.back().map;

@@ -94,6 +94,8 @@ std::vector<Takeover> find_takeovers(const Result& result, const workload::Workl
       if (may_replay && cause != nullptr && cause->fault.kind == FaultKind::restart)
         takeover.seconds_lost -= seconds_saving(result, takeover.timestep, map.timestep);
       takeover.was_replayed = may_replay && !went_back(result, takeover.timestep, map.timestep);
+      if (may_replay && !takeover.was_replayed && takeover.why_not_replayed.empty())
+        takeover.why_not_replayed = map.why_not_replayed;
     }
   }
   return all;

@@ -34,7 +34,8 @@ function sparesPanel({spares, grid: shape}) {
   const table = takeovers.length === 0 ? "" : element("div", {className: "machines"}, element("table", {},
     tableRow("th", "timestep", "cause", "moved", "to", "lost", "the others"),
     ...takeovers.map(one => tableRow("td", one.timestep, one.cause, one.ranks, one.holders, time(one.lost),
-                                     one.replayed ? "waited for a replay" : "went back or on"))));
+                                     one.replayed ? "waited for a replay" :
+                                     one.why_not_replayed ? `went back, since ${one.why_not_replayed}` : "went back or on"))));
   return [element("div", {className: "panels"},
     element("div", {}, grid.canvas, zoom,
             key(["○", INK, "spare"], ["●", BLUE, "holds moved ranks"], ["╍", BLUE, "from their home"],
