@@ -42,14 +42,14 @@ void CheckpointHistory::note_call(const HistoryLine& line) {
     may_be_behind_[life] = line.number("step");
     call.kind = "saved";
   } else if (const auto behind = may_be_behind_.find(life); behind != may_be_behind_.end()) {
-    // A replay that is given up fails under the open number. That may be of a save that moves.
+    // A replay that is given up fails under the open number. That may be of a save that moves,
+    // which is then its base. So it has had no other outcome.
     if (call.error == "restore_needed") {
       given_up_.insert(name);
       may_be_behind_.erase(behind);
       return;
     }
-    if (call.kind == "restored" || (call.kind == "saved" && line.number("step") != behind->second))
-      may_be_behind_.erase(behind);
+    if (call.kind != "saved" || line.number("step") != behind->second) may_be_behind_.erase(behind);
   }
 
   // Ranks may make different calls, and different numbers of them, while all fail so.

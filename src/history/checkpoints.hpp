@@ -33,7 +33,7 @@ class CheckpointHistory {
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::set<std::string>> offered_, restored_;
   std::set<std::string> lives_;
   std::set<std::string> must_restore_;
-  std::map<std::string, std::uint64_t> may_be_behind_;  // Since a restore of this step.
+  std::map<std::string, std::uint64_t> may_be_behind_;  // At the base, which is this step.
   std::set<Name> given_up_, failed_;  // With `restore_needed`: in a replay, and anywhere else.
   std::vector<Breach> breaches_;
 };

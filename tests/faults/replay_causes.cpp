@@ -10,7 +10,6 @@
 namespace gridcast::faults {
 namespace {
 
-constexpr auto kSide = static_cast<std::uint64_t>(engine::CommunicatorId::side);
 // Survivors find that only once the world is free, as they redo their calls.
 constexpr std::string_view kRandomInBatch = "random_inputs_in_the_open_batch";
 
@@ -44,8 +43,9 @@ void ReplayCauses::on_event(NodeId node, const Event& event, Time now) {
       return;
     case EventKind::moved:
       // A mover says so under its last map, maybe after another node has gone back by the next.
-      if (unless_moved_ && unless_moved_->first > event.epoch)
-        std::erase(verdict_.complaints, unless_moved_->second);
+      if (last_complaint_ && last_complaint_->epoch > event.epoch &&
+          last_complaint_->spares_left-- == 0)
+        std::erase(verdict_.complaints, last_complaint_->text);
       return lose(node, true);
     case EventKind::took_ranks:
       return on_taken(node, node_id(event.subject), event.epoch);
@@ -59,9 +59,6 @@ void ReplayCauses::on_event(NodeId node, const Event& event, Time now) {
         std::erase_if(in_open_call_,
                       [&](const Loss& loss) { return loss.taken_in <= event.epoch; });
       }
-      // The third step of a replay gives the digests to keepers that no packet has shown yet.
-      if (event.subject == kSide && event.number % engine::first_number_of(1) == 2)
-        keepers_.clear();
       return;
     case EventKind::failed:
       if (event.subject == 0 && static_cast<Error>(event.detail) == Error::restore_needed)
@@ -98,7 +95,7 @@ void ReplayCauses::on_freed(Epoch epoch) {
     return true;
   });
   if (mended > 1) ++verdict_.tally["replays.of_several_deaths"];
-  if (mended > 0) keepers_.clear();
+  if (losses_.empty() && mended > 0) keepers_.clear();
 }
 
 void ReplayCauses::on_going_back(Sequence era, Epoch epoch) {
@@ -108,7 +105,7 @@ void ReplayCauses::on_going_back(Sequence era, Epoch epoch) {
     verdict_.complaints.push_back(
         fmt::format("all went back in era {} for no cause, with {} lost, from a base at step {}",
                     era, losses_.size(), base_.value().step));
-    if (listeners_to_spare() == 0) unless_moved_ = {epoch, verdict_.complaints.back()};
+    last_complaint_ = {epoch, spares_to_spare(), verdict_.complaints.back()};
   }
   ++verdict_.tally[fmt::format("went_back.{}", why)];
   for (const Loss& loss : std::exchange(in_open_call_, {})) {
@@ -122,9 +119,9 @@ void ReplayCauses::on_going_back(Sequence era, Epoch epoch) {
   beginnings_.clear();
 }
 
-void ReplayCauses::on_digest(NodeId from, NodeId to) {
-  if (home_held_by_.contains(from) && home_held_by_.contains(to))
-    keepers_[home_held_by_.at(from)].insert(home_held_by_.at(to));
+void ReplayCauses::note_keepers(NodeId node, const std::vector<Rank>& keepers) {
+  if (!home_held_by_.contains(node)) return;
+  for (const Rank keeper : keepers) keepers_[home_held_by_.at(node)].insert(first_.home(keeper));
 }
 
 void ReplayCauses::on_beginning(int step, Time now) {
@@ -135,7 +132,7 @@ void ReplayCauses::on_begun(int step, const Outcome& outcome) {
   if (!outcome.saved() || era_of(outcome.sequence()) != era_ || !beginnings_.contains(step)) return;
   if (base_ && base_->step >= step) return;
   base_ = {step, outcome.sequence(), beginnings_.at(step)};
-  keepers_.clear();
+  if (losses_.empty()) keepers_.clear();
 }
 
 // A replay's restore comes when the era has had its own.
@@ -169,9 +166,7 @@ std::string_view ReplayCauses::cause() const {
   if (script_.changes_state_after_restore) return "a_change_after_the_restore";
   const std::set<NodeId> homes = lost_homes();
   if (random && std::ranges::any_of(losses_, is_random)) return "random_inputs";
-  const auto has_no_taker = [](const Loss& loss) { return !loss.taken_in; };
-  if (std::ranges::count_if(losses_, has_no_taker) > std::ssize(idle_since_))
-    return "no_spare_was_left";
+  if (spares_to_spare() < 0) return "no_spare_was_left";
   if (listeners_to_spare() < 0) return "no_spare_had_listened";
   if (traded_blocks(homes)) return "a_sender_died_too";
   for (const NodeId home : homes) {
@@ -187,6 +182,11 @@ std::set<NodeId> ReplayCauses::lost_homes() const {
   return homes;
 }
 
+std::ptrdiff_t ReplayCauses::spares_to_spare() const {
+  const auto has_no_taker = [](const Loss& loss) { return !loss.taken_in; };
+  return std::ssize(idle_since_) - std::ranges::count_if(losses_, has_no_taker);
+}
+
 // A spare that came later may copy what it lacks, but need not have done so yet.
 std::ptrdiff_t ReplayCauses::listeners_to_spare() const {
   const auto listeners = std::ranges::count_if(
@@ -195,6 +195,7 @@ std::ptrdiff_t ReplayCauses::listeners_to_spare() const {
   return listeners - std::ranges::count_if(losses_, needs_one);
 }
 
+// A rank has none yet just after its era's first base.
 bool ReplayCauses::may_keep(NodeId keeper, NodeId home) const {
   return keeper != home && (!keepers_.contains(home) || keepers_.at(home).contains(keeper));
 }

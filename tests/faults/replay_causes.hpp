@@ -22,7 +22,7 @@ class ReplayCauses {
   // The node is dead, or will be left out.
   void on_struck(NodeId node);
   void on_event(NodeId node, const Event& event, Time now);
-  void on_digest(NodeId from, NodeId to);
+  void note_keepers(NodeId node, const std::vector<Rank>& keepers);
   void on_beginning(int step, Time now);
   void on_begun(int step, const Outcome& outcome);
   void on_restored(const Outcome& outcome);
@@ -45,6 +45,12 @@ class ReplayCauses {
     Sequence number = 0;
     Time began;
   };
+  // It falls if moves that were yet to be told of have needed more than the spares that were left.
+  struct Complaint {
+    Epoch epoch{};
+    std::ptrdiff_t spares_left = 0;
+    std::string text;
+  };
 
   void lose(NodeId node, bool is_move);
   void on_taken(NodeId node, NodeId home, Epoch epoch);
@@ -52,6 +58,7 @@ class ReplayCauses {
   void on_going_back(Sequence era, Epoch epoch);
   std::string_view cause() const;
   std::set<NodeId> lost_homes() const;
+  std::ptrdiff_t spares_to_spare() const;
   std::ptrdiff_t listeners_to_spare() const;
   bool may_keep(NodeId keeper, NodeId home) const;
   bool traded_blocks(const std::set<NodeId>& homes) const;
@@ -66,14 +73,13 @@ class ReplayCauses {
   std::map<NodeId, Time> idle_since_;
   std::vector<Loss> losses_;                    // That no replay or restore has mended.
   std::vector<Loss> in_open_call_;              // Those of replays since the world's last commit.
-  std::map<NodeId, std::set<NodeId>> keepers_;  // By home, as far as digests have shown them.
+  std::map<NodeId, std::set<NodeId>> keepers_;  // By home, since the last loss was mended.
   std::map<std::pair<Sequence, std::uint32_t>, Epoch> replays_;  // By era and number.
   Sequence era_ = 0;
   bool is_restored_ = false;
   std::map<int, Time> beginnings_;  // Of this era's timesteps, on the first rank to come to each.
   std::optional<Base> base_;
-  // Of the last complaint, if a move in that map would have taken the spare that was needed.
-  std::optional<std::pair<Epoch, std::string>> unless_moved_;
+  std::optional<Complaint> last_complaint_;
 };
 
 }  // namespace gridcast::faults

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "cpu_limit.hpp"
-#include "engine/opcodes.hpp"
 #include "replay_program.hpp"
 #include "replay_saboteur.hpp"
 
@@ -108,13 +107,6 @@ class ReplayTrial {
 
   sim::Setup watched(sim::Setup setup) {
     setup.warn = [this](std::string_view text) { tell(fmt::format("warning: {}", text)); };
-    setup.watch = [this](NodeId node, Direction link, const fabric::Packet& packet) {
-      if (packet.kind != fabric::Kind::control || packet.source != node ||
-          engine::opcode_of(packet) != engine::Opcode::digest)
-        return;
-      const Shape& shape = setup_.first_map.shape();
-      causes_.on_digest(node, packet.route.end(shape, shape.neighbour(node, link).value()));
-    };
     return setup;
   }
 
@@ -137,6 +129,9 @@ class ReplayTrial {
                        event.detail));
     }
     if (event.kind == EventKind::hung_rank) complain("a rank was taken to have hung");
+    const bool may_end = event.kind == EventKind::frozen || event.kind == EventKind::moved;
+    if (const auto status = may_end ? simulation_.status(node) : std::nullopt)
+      causes_.note_keepers(node, status->replay.keepers);
     causes_.on_event(node, event, simulation_.now());
     if (saboteur_) saboteur_->on_event(node, event);
   }

@@ -44,6 +44,23 @@ TEST(CheckpointHistory, LetsOnlyANewcomerReplayAndOnlyTheDeadRanksCalls) {
   EXPECT_THAT(with_replay("a", "error=none gave=x got=y"), HasSubstr("no newcomer"));
 }
 
+// The others give `restore_needed` for such a save, which counts as a success.
+TEST(CheckpointHistory, ExcusesOnlyOneFailureInASaveThatMovesAndOnlyAtTheBase) {
+  const auto with_newcomers = [](const std::string& own) {
+    const std::string next = "offered rank=0 step=3";
+    std::string lines = "saved rank=0 life=a seq=6 error=restore_needed step=2 moved=1\n";
+    lines += "saved rank=0 life=a seq=7 error=restore_needed step=2 moved=1\n";
+    lines += "restored rank=1 life=new seq=3 error=none step=2 state=d alone=1\n";
+    return breaches_with(next, lines + own + next);
+  };
+  const std::string fails = "computed rank=1 life=new step=2 error=restore_needed seq=";
+  EXPECT_EQ(with_newcomers(fails + "6\n"), "");
+  EXPECT_THAT(with_newcomers(fails + "6\n" + fails + "7\n"),
+              testing::HasSubstr("world 7 on world rank 1: restore_needed here"));
+  EXPECT_THAT(with_newcomers("computed rank=1 life=new step=2 error=none seq=4\n" + fails + "6\n"),
+              testing::HasSubstr("world 6 on world rank 1: restore_needed here"));
+}
+
 TEST(CheckpointHistory, ShowsEachBrokenPromise) {
   using testing::HasSubstr;
   EXPECT_EQ(breaches_with("", ""), "");
