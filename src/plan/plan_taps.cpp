@@ -225,7 +225,8 @@ void Plan::send_sums_first(const Tap& tap) {
       step.sinks = {writer};
     }
   }
-  if (!passing.empty()) passing.back().await_delivery = true;
+  for (auto step = passing.begin(); step != passing.end(); ++step)
+    step->await_delivery = step + 1 == passing.end() || step[1].sinks != step->sinks;
   totals->steps.insert(totals->steps.begin(), passing.begin(), passing.end());
 }
 

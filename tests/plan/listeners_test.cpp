@@ -91,6 +91,29 @@ TEST(Listeners, ASumOfOneRoundIsProvedOnWornGrids) {
   }
 }
 
+// Its columns sum from both ends, and each node awaits the next one's column.
+TEST(Listeners, ATallSumOfOneRoundIsProvedAndKeepsItsOrderOnWornGrids) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    MapRandom random(seed);
+    const Map first = seed % 3 > 0 ? with_spare_column({16, 17}) : with_spare_row({17, 16});
+    const auto world_on = [](const Map& map) {
+      return asking_for(holders_of(all_homes(map), map, Forwarding::router), Collective::allreduce,
+                        "row-column");
+    };
+    const Map map = after_blows(first, seed, random);
+    const CommTopology world = world_on(map);
+    CommTopology later = world;
+    later.map = damaged(map, 0, 3, random);
+    const Problem problem =
+        rooted_at_first_home(world, Collective::allreduce, 50'000 + 10'000 * seed);
+    const verifier::Verification verdict = prove(world, heard(problem, map)).verdict;
+    EXPECT_TRUE(verdict) << verdict.complaint;
+    EXPECT_EQ(verdict.combining_order, prove(world_on(first), problem).verdict.combining_order);
+    expect_proved_across(world, later, heard(problem, map));
+  }
+}
+
 TEST(Listeners, TheVerifierRejectsOneThatKeepsNothing) {
   const Map map = with_spare_column({4, 5});
   const CommTopology world = holders_of(all_homes(map), map, Forwarding::router);

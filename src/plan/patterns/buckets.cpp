@@ -9,12 +9,19 @@
 namespace gridcast::plan {
 namespace {
 
+// How a closed column adds up its nodes' sums. It is part of the order of summing.
+enum class ColumnOrder : std::uint8_t {
+  round,      // Once round the column, and the totals go on the same way.
+  both_ends,  // From both ends to the middle, which is the same row in every column.
+  staggered,  // The same, but each column has its ends at a row of its own.
+};
+
 struct Pace {
   std::size_t piece_packets = 0;
   std::size_t lag = 0;  // Rounds that a row works on other pieces while the columns add up one.
   std::size_t window = 0;
   std::size_t column_window = 0;
-  bool staggers_columns = false;
+  ColumnOrder columns = ColumnOrder::round;
 };
 // A ring has one piece in flight on each link. Were that one packet, every late wake-up would stall
 // the whole ring. An open line has no such cycle, and fills sooner with small pieces.
@@ -49,13 +56,13 @@ Pace ring_pace(const Plan& plan, const Lattice& lattice, std::size_t parts) {
   const std::size_t packets = kMaxWindowBytes / (parts * plan.packet_bytes());
   const std::size_t windows = plan.actual().may_borrow() ? 3 : 2 + LinePlace::kWaysRoundCut;
   const std::size_t window = std::min(kRingWindow, packets / (windows + 1));
+  const bool staggers =
+      plan.context().may_borrow() ? has_long_pieces : plan.context().topology().spares.has_value();
   return {.piece_packets = piece,
           .lag = window / piece,
           .window = window,
           .column_window = std::min(window, (packets - windows * window) / 2),
-          .staggers_columns = plan.context().may_borrow()
-                                  ? has_long_pieces
-                                  : plan.context().topology().spares.has_value()};
+          .columns = staggers ? ColumnOrder::staggered : ColumnOrder::round};
 }
 
 // With one round, the rows stand idle while their pieces go down the columns and back. Those have
@@ -64,7 +71,7 @@ Pace ring_pace(const Plan& plan, const Lattice& lattice, std::size_t parts) {
 std::size_t slices_for_columns(const Plan& plan, const Lattice& lattice) {
   constexpr std::size_t kLeastHeight = 16;
   constexpr std::size_t kLeastBytes = 2048;
-  constexpr std::size_t kMostSlices = 8;
+  constexpr std::size_t kMostSlices = 4;
   if (lattice.height() < kLeastHeight || plan.context().topology().forwarding != Forwarding::router)
     return 1;
   return std::clamp<std::size_t>(plan.packet_bytes() / kLeastBytes, 1, kMostSlices);
@@ -78,6 +85,7 @@ std::size_t packet_of_columns(const Plan& plan, const Lattice& lattice, std::siz
 // Further rounds keep the rows busy while a piece goes down the columns and back. But at each hop
 // it then waits for a row's packet as well as its own, and a few short rounds cannot hide that. So
 // the columns' whole shares go in one round, if that leaves the ports idle for fewer packets' time.
+// All rows then wait for the columns, which therefore take the fewest hops, and end together.
 Pace with_fewest_idle_packets(Pace pace, const Plan& plan, const Lattice& lattice,
                               std::size_t bytes) {
   constexpr std::size_t kMostPackets = 8;  // Every ring's window holds these.
@@ -85,10 +93,11 @@ Pace with_fewest_idle_packets(Pace pace, const Plan& plan, const Lattice& lattic
       divide_up(piece_size(bytes, lattice.width(), plan.problem().element), plan.packet_bytes());
   const std::size_t rounds = divide_up(packets, pace.piece_packets);
   const std::size_t slices = slices_for_columns(plan, lattice);
-  if (rounds == 1 || packets > kMostPackets || slices < 2) return pace;
-  const std::size_t hops = (lattice.height() - 1) * (pace.staggers_columns ? 1 : 2);
+  if (packets > kMostPackets || slices < 2) return pace;
+  const std::size_t hops = (lattice.height() - 1) * (pace.columns == ColumnOrder::round ? 2 : 1);
   const std::size_t hidden = (lattice.width() - 1) * packets * (rounds - 1) / rounds;
-  if (hops / slices + packets + hidden >= 2 * hops) return pace;
+  if (rounds > 1 && (lattice.height() - 1) / slices + packets + hidden >= 2 * hops) return pace;
+  pace.columns = ColumnOrder::both_ends;
   pace.piece_packets = packets;
   pace.lag = 1;
   return pace;
@@ -96,14 +105,13 @@ Pace with_fewest_idle_packets(Pace pace, const Plan& plan, const Lattice& lattic
 
 // See relayed_rings.hpp. A node's row has three lanes, each with a window from its neighbour and a
 // local one, and its column has up to three windows.
-Pace prepare_for_relays(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t parts) {
+Pace prepare_for_relays(Plan& plan, const Lattice& lattice, ColumnOrder columns, std::size_t part,
+                        std::size_t parts) {
   constexpr std::size_t kPacketsOfColumn = 256;
   constexpr std::size_t kLeastPacketBytes = 8 << 10;
   constexpr std::size_t kMostPacketBytes = 32 << 10;
   constexpr std::size_t kPiecePackets = 8;
   constexpr std::size_t kWindows = 9;
-  // The columns' trees are part of the order of summing, so they stay as they were.
-  const bool staggers_columns = ring_pace(plan, lattice, parts).staggers_columns;
   if (part == 0) {
     const std::size_t packet = plan.problem().bytes / (parts * lattice.width() * kPacketsOfColumn);
     plan.limit_packet_bytes(std::clamp(packet, kLeastPacketBytes, kMostPacketBytes));
@@ -113,7 +121,7 @@ Pace prepare_for_relays(Plan& plan, const Lattice& lattice, std::size_t part, st
   return {.piece_packets = std::min(kPiecePackets, window / 2),
           .window = window,
           .column_window = window,
-          .staggers_columns = staggers_columns};
+          .columns = columns};
 }
 
 // By column. In a job with spares a column owns one stretch of the vector, so that a sum's bits do
@@ -148,29 +156,38 @@ RowEnds along_rows(Plan& plan, std::span<const Line> rows, Chunks pieces, std::s
   return ends;
 }
 
-// For a sum of one round that has listeners. A column that is one packet late finds its ports taken
-// by the other columns' totals, and ends dozens late. So a listener's stop must delay no column:
+// For a sum of one round. If a column that is one packet late found its ports taken by the other
+// columns' totals, each of its short packets would wait for a long one, and it would end dozens
+// late. So neither a late wake-up nor a listener's stop may let those two meet:
 //
-// 1. Sums have flows of their own, which need not stop.
-// 2. A node sends no total along its row until its column has passed all of its own.
+// 1. Sums have flows of their own, which need not stop at a listener.
+// 2. A node sends no total along its row until its column has passed all of its own,
+// 3. and so has the next node's. That node shows it by reading a word which follows the sums.
 RowEnds along_rows_in_turn(Plan& plan, std::span<const Line> rows, const Chunks& pieces,
                            std::size_t owned, const Pace& pace) {
   const auto ring_for = [&](Collective phase) {
     return LinePlace(plan, rows, {phase, [&](NodeId) { return owned; }}, 1, pace.window);
   };
+  const Range word{0, plan.problem().element};
   const std::size_t first = plan.demand().flows.size();
   LinePlace sums = ring_for(Collective::reduce_scatter);
+  const RingFlows words = flows_round_rings(plan, rows, word.size);
   plan.end_before_totals(first);
   RowEnds ends{.position = sums.position(), .sums = sums.reduce_scatter(pieces)};
 
   const Flow copy = plan.local(2);
   const Flow has_passed = plan.local(1);
-  const Range word{0, plan.problem().element};
+  const Flow next_has_passed = plan.local(1);
   plan.lane(plan.self())
       .add(pieces[ends.position].front(), {.from = {copy}})
-      .add({.range = word, .from = {Flow::input}, .to = {has_passed}});
+      .add({.range = word, .from = {words.in}, .to = {has_passed}});
+  sums.lane_of_ring()
+      .add({.range = word, .from = {Flow::input}, .to = {words.out}, .await_delivery = true})
+      .add({.range = word, .from = {Flow::input}, .to = {next_has_passed}});
   LinePlace totals = ring_for(Collective::allgather);
-  totals.lane_of_ring().add({.range = word, .from = {has_passed}});
+  totals.lane_of_ring()
+      .add({.range = word, .from = {has_passed}})
+      .add({.range = word, .from = {next_has_passed}});
   ends.totals = totals.allgather(pieces);
   ends.totals.push_back(copy);
   return ends;
@@ -206,14 +223,15 @@ Edges tree_up_to_cut(const Map& map, const Line& column, NodeId root) {
 // Totals are only copied, so theirs may open at a cut instead, and then need no way round it.
 ColumnTrees column_trees(const Map& actual, const Lattice& lattice, const Pace& pace) {
   constexpr std::size_t kLeastHeight = 8;  // Shorter columns measured slower for it.
-  if (!pace.staggers_columns || !lattice.columns.front().closed() ||
+  if (pace.columns == ColumnOrder::round || !lattice.columns.front().closed() ||
       lattice.height() < kLeastHeight)
     return {lattice.column_sums, lattice.column_totals};
   ColumnTrees trees;
   for (std::size_t column = 0; column < lattice.width(); ++column) {
     Line opened{.nodes = lattice.columns[column].nodes};
     const auto first = static_cast<std::ptrdiff_t>(column * lattice.height() / lattice.width());
-    std::ranges::rotate(opened.nodes, opened.nodes.begin() + first);
+    if (pace.columns == ColumnOrder::staggered)
+      std::ranges::rotate(opened.nodes, opened.nodes.begin() + first);
     Edges totals;
     add_column_trees(opened, trees.sums, totals);
     const Edges past_cut = tree_up_to_cut(actual, opened, opened.nodes[opened.size() / 2]);
@@ -449,12 +467,13 @@ void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t
   Pace pace = has_rings ? with_fewest_idle_packets(ring_pace(plan, lattice, parts), plan, lattice,
                                                    range.size)
                         : kOpenPace;
-  if (is_relayed) pace = prepare_for_relays(plan, lattice, part, parts);
+  if (is_relayed) pace = prepare_for_relays(plan, lattice, pace.columns, part, parts);
   const auto [pieces, rounds] =
       pieces_and_rounds(plan, range, lattice.width(), pace.piece_packets * plan.packet_bytes());
   const std::size_t owned = range.size / lattice.width();
   const bool takes_turns =
-      has_rings && rounds == 1 && !plan.problem().listeners.empty() && plan.actual().may_borrow();
+      has_rings && rounds == 1 && plan.actual().may_borrow() &&
+      (pace.columns == ColumnOrder::both_ends || !plan.problem().listeners.empty());
   RowEnds row = takes_turns ? along_rows_in_turn(plan, lattice.rows, pieces, owned, pace)
                 : is_relayed
                     ? along_relayed_rings(plan, lattice.rows, pieces, owned, rounds, pace.window)

@@ -12,7 +12,33 @@ bool is_relayed_cut(const Plan& plan, NodeId from, NodeId to) {
   return link && actual.map().is_cut(from, *link);
 }
 
+// The positions at which a closed line's link after `here` begins and ends.
+std::pair<std::size_t, std::size_t> link_of_ring(const Line& ring, std::size_t here) {
+  const std::size_t next = (here + 1) % ring.size();
+  return ring.kind == Line::Kind::forward ? std::pair(here, next) : std::pair(next, here);
+}
+
+Flow flow_along(Plan& plan, const Line& line, std::size_t from, std::size_t to, std::size_t bytes,
+                std::size_t window) {
+  return line.routes.empty()
+             ? plan.flow(line.nodes[from], line.nodes[to], bytes, window)
+             : plan.flow(line.nodes[from], line.nodes[to], bytes, line.routes[from], window);
+}
+
 }  // namespace
+
+RingFlows flows_round_rings(Plan& plan, std::span<const Line> rings, std::size_t bytes) {
+  RingFlows own;
+  for (const Line& ring : rings) {
+    for (std::size_t here = 0; here < ring.size(); ++here) {
+      const auto [from, to] = link_of_ring(ring, here);
+      const Flow flow = flow_along(plan, ring, from, to, bytes, 1);
+      if (plan.shows(ring.nodes[from])) own.out = flow;
+      if (plan.shows(ring.nodes[to])) own.in = flow;
+    }
+  }
+  return own;
+}
 
 LinePasses sweeps(const Line& line, std::size_t position) {
   const std::size_t size = line.size();
@@ -65,8 +91,7 @@ void LinePlace::join_all(const Line& line, const LineTraffic& cargo) {
       join(line, next, here, 1, carried(so_far, all - so_far));
       continue;
     }
-    const std::size_t from = line.kind == Line::Kind::forward ? here : next;
-    const std::size_t to = line.kind == Line::Kind::forward ? next : here;
+    const auto [from, to] = link_of_ring(line, here);
     if (line.routes.empty() && is_relayed_cut(plan_, line.nodes[from], line.nodes[to])) {
       join_round_cut(line, from, to, cargo);
     } else {
@@ -77,13 +102,9 @@ void LinePlace::join_all(const Line& line, const LineTraffic& cargo) {
 
 void LinePlace::join(const Line& line, std::size_t from, std::size_t to, std::size_t sweep,
                      std::size_t bytes) {
-  const NodeId sender = line.nodes[from];
-  const NodeId receiver = line.nodes[to];
-  const Flow flow = line.routes.empty()
-                        ? plan_.flow(sender, receiver, bytes, window_)
-                        : plan_.flow(sender, receiver, bytes, line.routes[from], window_);
-  if (plan_.shows(sender)) trunks_[sweep].out.flows.push_back(flow);
-  if (plan_.shows(receiver)) trunks_[sweep].in.flows.push_back(flow);
+  const Flow flow = flow_along(plan_, line, from, to, bytes, window_);
+  if (plan_.shows(line.nodes[from])) trunks_[sweep].out.flows.push_back(flow);
+  if (plan_.shows(line.nodes[to])) trunks_[sweep].in.flows.push_back(flow);
 }
 
 // Shares take the ways in turn, in the order in which reduce_scatter() and collect() send them.

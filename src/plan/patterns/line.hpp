@@ -42,6 +42,13 @@ struct LineTraffic {
   bool is_allgathered() const { return phases != Collective::reduce_scatter; }
 };
 
+// From each node of some closed lines to the next, beside a LinePlace's flows. The local node's.
+struct RingFlows {
+  Flow in{};
+  Flow out{};
+};
+RingFlows flows_round_rings(Plan& plan, std::span<const Line> rings, std::size_t bytes);
+
 // The local node's place on one of some lines. Each sweep is one lane, and the Flows below are
 // local ones: one for each sweep, in order. A `window` must hold a round of the largest share.
 class LinePlace {
