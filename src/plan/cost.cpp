@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <utility>
 
 #include "base/invariant.hpp"
@@ -96,6 +97,18 @@ double packet_for_late_nodes(double packet, const Cost& cost, const CommTopology
   if (topology.members.size() > kLargeGrid)
     affordable = std::min(affordable, kMostShareForFilling * filling_all);
   return affordable < wanted / 3 ? packet : std::max(packet, std::min(wanted, affordable));
+}
+
+// The toll stands for CPU that is short. But where a link is so slow that packets last this long,
+// even a crowded core sleeps between them, so they pay as little as half of it. Only a broadcast
+// has the depth to gain by that, and no sum's bits to keep.
+double packet_for_slow_links(double packet, const CommTopology& topology, const Problem& problem) {
+  constexpr double kSecondsOfSlowPacket = 4e-3;
+  if (problem.collective != Collective::broadcast || !nodes_share_cores(topology) ||
+      toll_of_grid(topology) < 2 * kLeastTollBytes)
+    return packet;
+  return std::clamp(kSecondsOfSlowPacket * topology.speed.bytes_per_second,
+                    packet / std::numbers::sqrt2, packet);
 }
 
 // Every node is taken to send as much as the busiest.
@@ -274,9 +287,11 @@ std::size_t best_packet_bytes(const Cost& cost, const CommTopology& topology,
                               const Problem& problem) {
   const double toll = toll_bytes(topology);
   // On one node a packet is only the piece in which its ranks' bytes are copied and combined.
-  const double best = topology.members.size() == 1
-                          ? double{kMaxPacketBytes}
-                          : std::sqrt(cost.port_bytes * toll / whole_depth(cost));
+  const double best =
+      topology.members.size() == 1
+          ? double{kMaxPacketBytes}
+          : packet_for_slow_links(std::sqrt(cost.port_bytes * toll / whole_depth(cost)), topology,
+                                  problem);
   const double least =
       std::max(std::clamp(toll, kLeastSplitBytes, 2 * kLeastSplitBytes), cost.least_packet);
   const double largest =
