@@ -16,10 +16,19 @@ constexpr std::size_t kPacketsAwaitingAckOnOneLink = 2;
 }  // namespace
 
 Time Pacer::next_turn(Time now, const Wire& wire, Lead& lead) {
-  if (has_refused_) lead.on_turn(now - ask_again_at_, now);
+  note_return(now, lead);
   const Time turn = turn_with(lead.at(now), now, wire);
-  has_refused_ = turn > now;
+  if (turn > now) due_back_at_ = turn;
   return turn;
+}
+
+Time Pacer::put_off(Time now, Lead& lead) {
+  note_return(now, lead);
+  return due_back_at_ = now + Lead::kUsual;
+}
+
+void Pacer::note_return(Time now, Lead& lead) {
+  if (const Time due = std::exchange(due_back_at_, kNever); due < now) lead.on_turn(now - due, now);
 }
 
 Time Pacer::turn_with(Duration lead, Time now, const Wire& wire) {

@@ -35,16 +35,19 @@ class Pacer {
   void set_rate(double bytes_per_second) { speed_.bytes_per_second = bytes_per_second; }
   // `now` if the port takes a packet, and otherwise when to ask again.
   Time next_turn(Time now, const Wire& wire, Lead& lead);
+  // In its place, for a packet that must wait whatever the port holds.
+  Time put_off(Time now, Lead& lead);
   void sent(std::size_t bytes, Time now);
 
  private:
+  void note_return(Time now, Lead& lead);
   Time turn_with(Duration lead, Time now, const Wire& wire);
 
   LinkSpeed speed_;
   std::optional<Direction> link_;
   Time free_at_;                  // When the port will have sent all that it has taken.
   Time ask_again_at_;             // After the last refusal.
-  bool has_refused_ = false;      // When it was last asked.
+  Time due_back_at_ = kNever;     // If it refused when it was last asked.
   Duration gained_{};             // On the clock since then, by acknowledgements.
   std::size_t packet_bytes_ = 0;  // Of the largest of the last few.
   int speed_factor_ = 1;          // How many times faster than the setting the port seems to be.

@@ -85,7 +85,7 @@ class Port {
   virtual bool holds_padding(Direction /*link*/) const { return false; }
   virtual bool is_backed_up(Direction /*link*/, Time /*now*/) { return false; }
   virtual Duration time_until_received(std::size_t /*bytes*/) const { return {}; }
-  virtual void set_real_rate(double /*bytes_per_second*/, bool /*bears_out_setting*/) {}
+  virtual void set_real_rate(double /*bytes_per_second*/, bool /*is_borne_out*/) {}
 };
 
 }  // namespace gridcast::fabric

@@ -21,22 +21,22 @@ RealPort::RealPort(LinkSpeed setting, Forwarding forwarding, LinkEnds& links)
 }
 
 Time RealPort::next_turn(Direction link, Time now) {
-  if (holds_too_much(link)) return now + Lead::kUsual;
+  if (holds_too_much(link, now)) return pacer(link).put_off(now, lead_);
   // A real machine with routers has a card for each link, and so no one queue to keep short.
   return forwarding_ == Forwarding::router ? now : pacer(link).next_turn(now, links_.wire(), lead_);
 }
 
 // Windows are sized by the `bandwidth` setting, so one that is too high makes them too long. A link
 // that then turns slow would hold a whole window, and the next map would wait behind it.
-bool RealPort::holds_too_much(Direction link) const {
+bool RealPort::holds_too_much(Direction link, Time now) const {
   const double rate = pacers_.front().speed().bytes_per_second;
   const bool is_slow = rate < setting_.bytes_per_second;
   if (!is_slow && !setting_.is_guess) return false;
-  const auto most =
-      Pacer::kBytesOfStream * links_.wire().side_streams() +
-      static_cast<std::size_t>(is_slow ? rate * kMostSecondsOnLink
-                                       : std::max(rate, links_.wire().measured_rate()) *
-                                             kMostSecondsAtGuessedRate);
+  const double at_guess =
+      std::max(std::max(rate, links_.wire().measured_rate()) * kMostSecondsAtGuessedRate,
+               rate * std::chrono::duration<double>(lead_.at(now)).count());
+  const auto most = Pacer::kBytesOfStream * links_.wire().side_streams() +
+                    static_cast<std::size_t>(is_slow ? rate * kMostSecondsOnLink : at_guess);
   // The session hears of acknowledgements late, but costs no system call.
   return links_.session(link).unacknowledged_data_bytes() > most &&
          links_.wire().unacknowledged_bytes_on(link) > most;

@@ -46,8 +46,8 @@ class RealPort final : public Port {
   Duration time_until_received(std::size_t bytes) const override {
     return pacers_.front().speed().transmission(bytes);
   }
-  void set_real_rate(double bytes_per_second, bool bears_out_setting) override {
-    lead_.set_rate_is_sure(bears_out_setting && !setting_.is_guess);
+  void set_real_rate(double bytes_per_second, bool is_borne_out) override {
+    lead_.set_rate_is_sure(is_borne_out);
     for (Pacer& pacer : pacers_) pacer.set_rate(bytes_per_second);
   }
 
@@ -61,7 +61,7 @@ class RealPort final : public Port {
   };
 
   Pacer& pacer(Direction link) { return pacers_[pacers_.size() == 1 ? 0 : index(link)]; }
-  bool holds_too_much(Direction link) const;
+  bool holds_too_much(Direction link, Time now) const;
   bool still_holds(Direction link, std::uint64_t byte) const;
 
   LinkSpeed setting_;

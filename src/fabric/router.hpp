@@ -124,8 +124,8 @@ class Router {
   LinkQueue::Work sent_by_port() const { return port_->sent(); }
   void set_port_share(double of_bandwidth) { port_->set_share(of_bandwidth); }
   // What a real port and its links have been seen to carry, in place of the setting.
-  void set_real_rate(double bytes_per_second, bool bears_out_setting) {
-    port_->set_real_rate(bytes_per_second, bears_out_setting);
+  void set_real_rate(double bytes_per_second, bool is_borne_out) {
+    port_->set_real_rate(bytes_per_second, is_borne_out);
   }
   void list_working_set(base::WorkingSet& set) const;
   // The data that this node is likely to be given next.

@@ -138,10 +138,11 @@ void PortWatch::pace_port() {
   const double setting = router_.speed().bytes_per_second;
   const double peak = kKilo * known_.port;
   const bool is_wrong = kAlike * peak > setting || (has_been_full_ && peak < kAlike * setting);
+  // A port that is slower than the setting has long packets, a few of which outlast a stall anyway.
   router_.set_real_rate(
       is_wrong ? std::max(kPacedShare * peak, setting / fabric::Pacer::kHighestSpeedFactor)
                : setting,
-      !is_wrong && bears_out_setting());
+      is_wrong ? peak > setting : bears_out_setting());
 }
 
 void PortWatch::note_loaded(double link, double port) {

@@ -19,9 +19,9 @@ class Card : public Wire {
 
   // Returns the bytes that leave the card in a second, as a share of the setting.
   double run(Forwarding forwarding = Forwarding::port) {
-    Router router({1, 2}, node_id(0), kSetting, false, forwarding, *this);
+    Router router({1, 2}, node_id(0), setting, false, forwarding, *this);
     router.open(Epoch{1});
-    router.set_real_rate(kSetting.bytes_per_second, bears_out_setting);
+    router.set_real_rate(kSetting.bytes_per_second, is_borne_out);
     const Payload payload = Payload::copy(std::vector<std::byte>(kPayload));
     Time short_call_at = kStart;
     for (; now_ < kStart + 1s; now_ = after_stall(router.advance())) {
@@ -52,9 +52,14 @@ class Card : public Wire {
     return (acknowledges ? queued + 1 : ends_.size()) * kPayload;
   }
 
+  std::size_t unacknowledged_bytes_on(Direction /*link*/) const override {
+    return unacknowledged_bytes();
+  }
+
+  LinkSpeed setting = kSetting;
   bool acknowledges = true;
   Duration stall{};  // The node is stopped for so long in every 100 ms.
-  bool bears_out_setting = true;
+  bool is_borne_out = true;
   bool has_short_calls = false;  // Of another owner.
   Duration longest_queue{};
 
@@ -84,6 +89,20 @@ TEST(Pacer, KeepsAPortBusyThroughTheStallsThatItsNodeHasShown) {
   EXPECT_LT(card.longest_queue, Lead::kLong + 11ms);
 }
 
+TEST(Pacer, KeepsAPortBusyThroughStallsAtARateThatWasOnlyMeasured) {
+  for (const double times_too_high : {0.1, 1.0}) {
+    Card card(kSetting.bytes_per_second);
+    card.setting.bytes_per_second *= times_too_high;
+    card.setting.is_guess = true;
+    card.stall = 20ms;
+    Card unsure = card;
+    unsure.is_borne_out = false;
+    EXPECT_LT(unsure.run(), 0.88) << times_too_high;
+    EXPECT_GT(card.run(), 0.94) << times_too_high;  // It learns by the first two stalls.
+    EXPECT_LT(card.longest_queue, Lead::kLong + 11ms);
+  }
+}
+
 TEST(Pacer, KeepsAStallingNodesQueueShortWhileShortCallsRunBesideALongOne) {
   Card card(kSetting.bytes_per_second);
   card.stall = 20ms;
@@ -95,7 +114,7 @@ TEST(Pacer, KeepsAStallingNodesQueueShortWhileShortCallsRunBesideALongOne) {
 TEST(Pacer, KeepsAStallingNodesQueueShortUntilItsRateHasBeenSeen) {
   Card card(kSetting.bytes_per_second);
   card.stall = 20ms;
-  card.bears_out_setting = false;
+  card.is_borne_out = false;
   card.run();
   EXPECT_LT(card.longest_queue, 15ms);
 }
