@@ -1,6 +1,7 @@
 #include "bench/rank/call_fixture.hpp"
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
 
 #include "bench/rank/shared_table.hpp"
@@ -55,17 +56,43 @@ CallFixture::CallFixture(const workload::Script& script, workload::CallIndex cal
   cast();
 }
 
+// The sizes of a call's blocks, and all that they follow from.
+struct CallFixture::Deal {
+  using Key = std::array<std::uint64_t, 4>;
+  Key key{};
+  SharedMembers members;
+  std::vector<std::size_t> counts;
+  bool is_even = false;
+};
+
+// Simulated ranks are fibers of one thread, and each would draw the same size for every rank.
+std::shared_ptr<const CallFixture::Deal> CallFixture::deal() const {
+  constexpr std::size_t kRemembered = 8;
+  thread_local std::deque<std::shared_ptr<const Deal>> recent;
+  const Deal::Key key{params().key(), step_->count, step_->skew,
+                      static_cast<std::uint64_t>(group_.size())};
+  for (const std::shared_ptr<const Deal>& known : recent) {
+    if (known->key == key && (known->members == members_ || *known->members == *members_))
+      return known;
+  }
+  std::vector<std::size_t> counts = params().counts();
+  const bool is_even = std::ranges::adjacent_find(counts, std::not_equal_to()) == counts.end();
+  if (recent.size() == kRemembered) recent.pop_back();
+  return recent.emplace_front(
+      std::make_shared<Deal>(Deal{key, members_, std::move(counts), is_even}));
+}
+
 void CallFixture::cast() {
   if (step_->op == workload::StepOp::exchange) return cast_exchange();
   root_ = params().root();
   if (step_->op == workload::StepOp::compute) compute_time_ = params().compute_time(rank_);
   std::size_t block = 0;
   if (step_->has_blocks()) {
-    std::vector<std::size_t> counts = params().counts();
+    const std::shared_ptr<const Deal> dealt = deal();
+    const std::vector<std::size_t>& counts = dealt->counts;
     block = counts[rank_] * step_->element();
     block_offset_ = std::reduce(counts.begin(), counts.begin() + rank_) * step_->element();
-    const bool is_even = std::ranges::adjacent_find(counts, std::not_equal_to()) == counts.end();
-    counts_ = is_even ? nullptr : shared_table(std::move(counts));
+    counts_ = {dealt, dealt->is_even ? nullptr : &counts};
   }
   std::tie(input_size_, output_size_) = extents(*step_, rank_ == root_, block);
 }

@@ -44,7 +44,10 @@ class CallFixture {
   Verdict judge() const;
 
  private:
+  struct Deal;
+
   workload::CallParams params() const { return {*script_, call_index_, group_, *members_}; }
+  std::shared_ptr<const Deal> deal() const;
   void cast();
   void cast_exchange();
   bool may_leave_gaps() const;
