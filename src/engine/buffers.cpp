@@ -298,17 +298,18 @@ Combined Buffers::fetch_output(Range range) {
 }
 
 void Buffers::list_working_set(base::WorkingSet& set) const {
+  constexpr std::size_t kMostListed = 4;  // Ranks.
   if (staging_) {
     staging_->list_working_set(set);
     set.add_items(outputs_);
     return;
   }
   for (const std::vector<Mapping>* mappings : {&inputs_, &outputs_}) {
-    if (mappings->empty()) continue;
-    set.add(mappings->front());
-    if (mappings->front().empty()) continue;
-    set.add(mappings->front().front());
-    memory_.list_working_set(mappings->front().front().address, set);
+    const auto listed = std::span(*mappings).first(std::min(mappings->size(), kMostListed));
+    set.add_bytes(listed.data(), listed.size_bytes());
+    for (const Mapping& mapping : listed) {
+      if (!mapping.empty()) memory_.list_working_set(mapping.front().address, set);
+    }
   }
 }
 

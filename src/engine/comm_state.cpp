@@ -434,7 +434,7 @@ void CommState::list_working_set(base::WorkingSet& set) const {
     const Queued& first = caller.queue.front();
     set.add(first.call.collective, first.call.op);
     set.add(first.call.refusal);
-    set.add(first.call.loan);
+    set.add(first.call.loan, first.call.due_change);
     set.add(first.deadline);
   }
   attempt_->list_working_set(set);

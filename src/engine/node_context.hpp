@@ -71,6 +71,9 @@ struct NodeContext {
 
   void list_working_set(base::WorkingSet& set) const {
     set.add(*this, generation);
+    set.add(config.compresses);
+    set.add(holds_world);
+    set.add_presence(wish_to_go_back);
     lender.list_working_set(set);
     slowdown_reporter.list_working_set(set);
     stragglers.list_working_set(set);
