@@ -75,6 +75,7 @@ class Attempt final : Commit::Listener {
   const std::shared_ptr<const plan::Trades>& trades() const { return trades_; }
   Time started_at() const { return started_at_; }
   void list_working_set(base::WorkingSet& set) const {
+    if (census_) set.add(*census_);
     if (transfer_) transfer_->list_working_set(set);
   }
 

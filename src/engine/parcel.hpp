@@ -31,6 +31,8 @@ class Parcel {
   bool run();
   // This node holds all the bytes, and has sent them on.
   bool done() const { return body_ && body_->done(); }
+  // And nothing waits to be sent again.
+  bool is_at_rest() const { return done() && head_->done(); }
   const base::Bytes& bytes() const { return bytes_; }
 
  private:

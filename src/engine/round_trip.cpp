@@ -25,6 +25,7 @@ bool RoundTrip::wants(const fabric::Packet& packet) {
 }
 
 void RoundTrip::on_packet(fabric::Packet&& packet) {
+  is_at_rest_ = false;
   if (packet.label.tag >= kDownTag) {
     if (down_) down_->on_packet(std::move(packet));
     return;
@@ -36,11 +37,15 @@ void RoundTrip::on_packet(fabric::Packet&& packet) {
 }
 
 bool RoundTrip::advance() {
+  if (is_at_rest_) return false;
   bool more = false;
   for (Parcel& parcel : from_children_) more |= parcel.run();
   if (!has_sent_summary_ && std::ranges::all_of(from_children_, &Parcel::done)) send_summary();
   if (up_) more |= up_->run();
   if (down_) more |= down_->run();
+  is_at_rest_ = !more && answer() != nullptr && down_->is_at_rest() &&
+                (!up_ || up_->is_at_rest()) &&
+                std::ranges::all_of(from_children_, &Parcel::is_at_rest);
   return more;
 }
 

@@ -33,6 +33,8 @@ class RoundTrip {
   Summarize summarize_;
   std::deque<Parcel> from_children_;
   bool has_sent_summary_ = false;
+  bool is_at_rest_ =
+      false;  // Until a packet comes. A long call would otherwise look for each of its own.
   std::optional<Parcel> up_;
   std::optional<Parcel> down_;
 };
