@@ -130,6 +130,7 @@ class SimulatedJob final : public JobControls {
         .keeps_checkpoints = workload.checkpoints.has_value(),
         .compresses = workload.compresses,
         .record_bytes = workload.record_bytes,
+        .threads = options_.threads,
         .seed = workload.seed,
         .jitter = options_.late,
         .noise = options_.noise,

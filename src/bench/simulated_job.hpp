@@ -16,6 +16,7 @@ struct SimulationOptions {
   };
   Duration late{};  // Each wake-up is late by an even draw of up to this.
   sim::Noise noise;
+  std::size_t threads = 1;  // See sim::Setup.
 };
 
 // A limit on what a row takes in says that each row is a machine, unless a placement was given.

@@ -156,7 +156,8 @@ class Bench {
     return bench::run_simulated(
         production_, {.memory = std::min(bench::SimulationOptions().memory, machine_.memory / 4),
                       .late = options_.late,
-                      .noise = options_.noise});
+                      .noise = options_.noise,
+                      .threads = options_.threads});
   }
 
   bench::Result launch(const launch::JobSpec& job) {

@@ -142,6 +142,13 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
   // Off because it charges nothing for CPU, and is far out where that is the limit. Turn it on with
   // few cores, or for times that repeat exactly. See journal/measurements/figures-measured.md.
   command.add_flag("--simulate", options.simulate, "Run on a virtual clock, in one process.");
+  // Gains most of the time that goes to packets, which is most of a large grid's. Off because the
+  // threads wait for each other all the time, and are slower than one unless each has a core. Turn
+  // it on from a thousand nodes up, on idle cores. See journal/decisions/simulating-on-threads.md.
+  add(command, "--threads", "Simulate on so many idle cores, with the same results: 1.",
+      [&](Text text) { options.threads = count_from(1, text); })
+      ->type_name("N")
+      ->needs("--simulate");
   add_noise_options(command, options);
   command.add_option("--json", options.json, "Write the result here.")->type_name("FILE");
   command

@@ -17,6 +17,7 @@ struct BenchOptions {
   std::optional<Duration> window;
   bool drops_faults = false;
   bool simulate = false;
+  std::size_t threads = 1;
   Duration late{};
   sim::Noise noise;
   std::string json;

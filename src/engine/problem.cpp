@@ -81,6 +81,7 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
 }
 
 std::shared_ptr<const CallLayout> layout_of(const CollectiveArgs& call, const RankMap& rank_map) {
+  const std::scoped_lock lock(rank_map.first_use);
   auto& recent = rank_map.recent_layouts;
   auto found = std::ranges::find_if(recent, [&](const auto& layout) {
     return has_same_blocks(layout->call, call) && layout->is_heard == is_heard(call);

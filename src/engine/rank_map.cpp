@@ -65,11 +65,13 @@ RankMap::RankMap(const NodeConfig& config, const Map& map, const RankList& roste
 }
 
 const std::shared_ptr<const plan::Trades>& RankMap::halo_trades() const {
+  const std::scoped_lock lock(first_use);
   if (!halo_trades_) halo_trades_ = plan::halo_trades(*topology);
   return halo_trades_;
 }
 
 const std::vector<plan::Leaf>& RankMap::listeners() const {
+  const std::scoped_lock lock(first_use);
   if (!listeners_) {
     std::vector<plan::Leaf> leaves;
     for (const NodeId node : plan::listeners_on(map))
@@ -89,6 +91,7 @@ std::span<const Rank> RankMap::ranks_on(NodeId node) const {
 
 std::shared_ptr<RankMap> RankMapCache::rank_map(const NodeConfig& config, const Map& map,
                                                 const RankList& roster, const LetGo& let_go) {
+  const std::scoped_lock lock(mutex_);
   std::erase_if(known_, [](const auto& known) { return known.second.expired(); });
   std::shared_ptr<RankMap> earlier;
   std::shared_ptr<RankMap> found;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 
 #include "engine/node.hpp"
 #include "plan/commit_trees.hpp"
@@ -36,6 +37,8 @@ struct RankMap {
   plan::CommitTrees trees;
   // A copy of the planner's, for whoever keeps it longer than the planner is needed.
   std::shared_ptr<const plan::CommTopology> topology;
+  // Guards what is made on first use, since simulated nodes may share this across threads.
+  mutable std::recursive_mutex first_use;
   mutable std::vector<std::shared_ptr<const CallLayout>> recent_layouts;  // See layout_of().
 
  private:
@@ -53,6 +56,7 @@ class RankMapCache {
                                     const RankList& roster, const LetGo& let_go);
 
  private:
+  std::mutex mutex_;
   std::vector<std::pair<RankList, std::weak_ptr<RankMap>>> known_;
 };
 

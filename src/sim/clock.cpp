@@ -1,18 +1,26 @@
 #include "sim/clock.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace gridcast::sim {
 
 Clock::Clock(Time start, std::size_t nodes, Duration jitter, std::uint64_t seed)
     : now_(start), jitter_(jitter), random_(seed), places_(nodes, kUnset), held_until_(nodes) {}
 
+void Clock::add_action(Time time, std::function<void()> action) {
+  in_turn([this, time, action = std::move(action)]() mutable {
+    actions_.emplace(std::max(time, now_), std::move(action));
+  });
+}
+
 void Clock::at(Time time, std::function<void()> action) {
-  actions_.emplace(std::max(time, now_), std::move(action));
+  if (WakeThread::present || std::max(time, now_) <= ran_ahead_to_) spoil();
+  add_action(time, std::move(action));
 }
 
 void Clock::at(Time time, NodeId node, std::function<void()> action) {
-  at(time + random_.up_to(jitter_), [this, node, action = std::move(action)] {
+  add_action(time + random_.up_to(jitter_), [this, node, action = std::move(action)] {
     if (held_until(node) > now_) return at(held_until(node), node, action);
     action();
   });
@@ -20,6 +28,11 @@ void Clock::at(Time time, NodeId node, std::function<void()> action) {
 
 void Clock::set_alarm(NodeId node, Time time) {
   if (time == kNever) return;
+  if (WakeThread* const thread = WakeThread::present) {
+    if (node == thread->turn.node || time >= thread->window_end)
+      return thread->set_alarm(node, std::max(time, now()));
+    return in_turn([this, node, time] { set_alarm(node, time); });
+  }
   const Alarm alarm{std::max(time, now_) + random_.up_to(jitter_), node};
   const std::uint32_t at = places_[index(node)];
   if (at == kUnset) {
@@ -31,8 +44,7 @@ void Clock::set_alarm(NodeId node, Time time) {
 }
 
 Time Clock::next() const {
-  return std::min(actions_.empty() ? kNever : actions_.begin()->first,
-                  alarms_.empty() ? kNever : alarms_.front().time);
+  return std::min(next_action(), alarms_.empty() ? kNever : alarms_.front().time);
 }
 
 std::array<NodeId, 2> Clock::upcoming() const {
@@ -43,13 +55,36 @@ std::array<NodeId, 2> Clock::upcoming() const {
 std::optional<NodeId> Clock::step() {
   now_ = next();
   if (!actions_.empty() && actions_.begin()->first == now_) {
+    turn_ = std::max(turn_, {now_});
     actions_.extract(actions_.begin()).mapped()();
     return std::nullopt;
   }
   const NodeId node = pop().node;
+  turn_ = std::max(turn_, {now_, node});
   if (held_until(node) <= now_) return node;
   set_alarm(node, held_until(node));
   return std::nullopt;
+}
+
+void Clock::lend_alarms(std::span<std::atomic<Time>> by_node) {
+  for (std::size_t node = 0; node < places_.size(); ++node) {
+    const std::uint32_t at = std::exchange(places_[node], kUnset);
+    by_node[node].store(at == kUnset ? kNever : alarms_[at].time, std::memory_order_relaxed);
+  }
+  alarms_.clear();
+}
+
+void Clock::take_alarms_back(std::span<const std::atomic<Time>> by_node, Time latest_turn) {
+  for (std::size_t node = 0; node < by_node.size(); ++node) set_alarm(node_id(node), by_node[node]);
+  ran_ahead_to_ = std::max(ran_ahead_to_, latest_turn);
+}
+
+void Clock::spoil() {
+  in_turn([this] { is_spoilt_ = true; });
+}
+
+void Clock::expect_unrest(Duration lasting) {
+  in_turn([this, lasting] { calm_from_ = std::max(calm_from_, now_ + lasting); });
 }
 
 void Clock::place(std::size_t at, Alarm alarm) {

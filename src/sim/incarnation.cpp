@@ -2,10 +2,26 @@
 
 #include <fmt/format.h>
 
+#include "engine/opcodes.hpp"
 #include "plan/steps.hpp"
 #include "sim/provenance.hpp"
 
 namespace gridcast::sim {
+
+namespace {
+
+// A call's end wakes ranks, and a new map lets packets go on that are then needed at once.
+bool may_decide_something(const fabric::Packet& packet) {
+  return packet.kind == fabric::Kind::agreement ||
+         (packet.kind == fabric::Kind::control &&
+          engine::opcode_of(packet) != engine::Opcode::credit);
+}
+
+std::unique_lock<std::mutex> lock_if_shared(std::mutex& mutex) {
+  return WakeThread::present ? std::unique_lock(mutex) : std::unique_lock<std::mutex>();
+}
+
+}  // namespace
 
 SimContext::SimContext(Setup given, RankProgram every_rank)
     : setup(std::move(given)),
@@ -33,7 +49,7 @@ Incarnation::~Incarnation() {
 
 void Incarnation::wake() {
   if (!core_ || killed_) return;
-  context_.prefetch_part();
+  context_.next_set().fetch_part();
   const Time next_arrival = context_.network.deliver(node_, *core_);
   for (auto& [slot, command] : commands_) core_->command(slot, std::move(command));
   commands_.clear();
@@ -41,22 +57,29 @@ void Incarnation::wake() {
   const std::uint64_t steps = plan::steps_taken();
   const Time next_work = core_->advance(context_.clock.now());
   if (killed_) return;
-  context_.prefetch_part();
+  context_.next_set().fetch_part();
   if (const Duration away = planning_since(steps); away > Duration{}) {
     Clock& clock = context_.clock;
     clock.hold(node_, std::max(clock.held_until(node_), clock.now() + away));
   }
   if (core_->finished()) {
-    core_.reset();
-    context_.network.set_presence(node_, Presence::refusing);
+    context_.clock.in_turn([this] {
+      core_.reset();
+      context_.network.set_presence(node_, Presence::refusing);
+    });
   } else {
     context_.clock.set_alarm(node_, std::min(next_arrival, next_work));
     if (!context_.working_sets.empty()) list_working_set(context_.working_sets[index(node_)]);
   }
 }
 
+void Incarnation::expect_unrest() {
+  constexpr int kHops = 2;  // A packet's next, and as much again for its length.
+  context_.clock.expect_unrest(kHops * context_.setup.speed.latency);
+}
+
 void Incarnation::list_working_set(base::WorkingSet& set) const {
-  while (context_.parts_left > 0) context_.prefetch_part();
+  context_.next_set().fetch_rest();
   set.clear();
   set.add_bytes(this, reinterpret_cast<const char*>(&ranks_) - reinterpret_cast<const char*>(this));
   context_.network.list_working_set(node_, set);
@@ -65,6 +88,7 @@ void Incarnation::list_working_set(base::WorkingSet& set) const {
 
 void Incarnation::kill(Presence afterwards) {
   killed_ = true;
+  if (WakeThread::present) return context_.clock.spoil();
   context_.running_ranks -= std::exchange(running_, 0);
   context_.clock.hold(node_, {});
   context_.network.set_presence(node_, afterwards);
@@ -86,7 +110,11 @@ std::optional<engine::Status> Incarnation::status() const {
 void Incarnation::transmit(Direction direction, fabric::Packet packet, Time needed_by) {
   if (killed_ || packets_left_ == 0) return;
   --packets_left_;
-  context_.prefetch_part();
+  context_.next_set().fetch_part();
+  if (may_decide_something(packet) ||
+      needed_by < context_.clock.now() + context_.setup.speed.latency) {
+    expect_unrest();
+  }
   if (context_.setup.tamper) context_.setup.tamper(packet);
   if (context_.setup.watch) context_.setup.watch(node_, direction, packet);
   context_.network.send(node_, direction, std::move(packet), needed_by);
@@ -127,6 +155,7 @@ void Incarnation::redial(Direction link, fabric::Redial request) {
 }
 
 void Incarnation::observe(const Event& event) {
+  const auto lock = lock_if_shared(context_.planning_and_observing);
   for (const Observer& observer : context_.observers) {
     if (!killed_) observer(node_, event);
   }
@@ -135,7 +164,8 @@ void Incarnation::observe(const Event& event) {
 void Incarnation::notify(engine::Slot slot, engine::Notice notice) {
   if (killed_) return;
   if (std::holds_alternative<engine::Finished>(notice))
-    context_.last_progress = context_.clock.now();
+    context_.clock.in_turn([this] { context_.last_progress = context_.clock.now(); });
+  expect_unrest();
   ranks_[slot]->notify(std::move(notice));
 }
 
@@ -144,7 +174,8 @@ engine::Memory& Incarnation::memory() {
 }
 
 void Incarnation::warn(std::string_view text) {
-  if (!killed_ && context_.setup.warn) context_.setup.warn(text);
+  if (killed_ || !context_.setup.warn) return;
+  context_.clock.in_turn([this, kept = std::string(text)] { context_.setup.warn(kept); });
 }
 
 Duration Incarnation::planning_since(std::uint64_t steps) const {
@@ -153,6 +184,7 @@ Duration Incarnation::planning_since(std::uint64_t steps) const {
 
 void Incarnation::plan_aside(std::function<void()> work, std::function<void()> hand_over) {
   if (context_.setup.planning_step == Duration{}) {
+    const auto lock = lock_if_shared(context_.planning_and_observing);
     work();
     return hand_over();
   }
@@ -205,6 +237,7 @@ void Incarnation::attach() {
 
 void Incarnation::command(engine::Slot slot, engine::Command command) {
   if (killed_) return;
+  expect_unrest();
   commands_.emplace_back(slot, std::move(command));
   context_.clock.set_alarm(node_, context_.clock.now());
 }

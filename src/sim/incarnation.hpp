@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <mutex>
 
 #include "sim/network.hpp"
 #include "sim/rank_process.hpp"
@@ -24,13 +25,11 @@ struct SimContext {
   std::vector<Observer> observers;
   // By node. Empty on a grid that fits in the cache.
   std::vector<base::WorkingSet> working_sets;
-  // That of the node which wakes next is fetched in parts, while the present one works.
-  static constexpr std::size_t kPrefetchParts = 8;
-  const base::WorkingSet* next_set = nullptr;
-  std::size_t parts_left = 0;
-  void prefetch_part() {
-    if (parts_left > 0) next_set->prefetch(--parts_left, kPrefetchParts);
+  NextWorkingSet lone_next_set;
+  NextWorkingSet& next_set() {
+    return WakeThread::present ? WakeThread::present->next_set : lone_next_set;
   }
+  std::mutex planning_and_observing;     // Nodes on several threads do those one at a time.
   std::map<NodeId, double> port_shares;  // Of emulated ports that have been slowed.
 
   std::size_t running_ranks = 0;
@@ -68,7 +67,7 @@ class Incarnation final : public engine::Host,
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override;
   void warn(std::string_view text) override;
-  void keep_in_touch() override { context_.prefetch_part(); }
+  void keep_in_touch() override { context_.next_set().fetch_part(); }
   void end_node(const std::string& why) override;
   void plan_aside(std::function<void()> work, std::function<void()> hand_over) override;
 
@@ -89,6 +88,7 @@ class Incarnation final : public engine::Host,
  private:
   Duration planning_since(std::uint64_t steps) const;
   void plan_next();
+  void expect_unrest();
   void list_working_set(base::WorkingSet& set) const;
 
   SimContext& context_;

@@ -1,5 +1,7 @@
 #include "sim/network.hpp"
 
+#include <thread>
+
 #include "base/invariant.hpp"
 
 namespace gridcast::sim {
@@ -12,7 +14,8 @@ Network::Network(const Setup& setup, Clock& clock, std::uint64_t seed)
       dialling_(setup.dialling),
       random_(seed),
       machines_(setup.noise, shape_, placement_, clock, seed),
-      stations_(shape_.size()) {
+      stations_(shape_.size()),
+      is_local_(setup.emulated && setup.delay == Duration{} && machines_.has_quiet_paths()) {
   for (const NodeId node : setup.first_map.live_nodes()) {
     for (const Direction direction : kDirections) {
       end(node, direction).neighbour = setup.first_map.across(node, direction);
@@ -26,6 +29,8 @@ Network::Network(const Setup& setup, Clock& clock, std::uint64_t seed)
 }
 
 void Network::set_presence(NodeId node, Presence presence) {
+  clock_.require_turn();
+  if (WakeThread::present) return;
   Station& station = stations_[index(node)];
   station.presence = presence;
   station.inbox.clear();
@@ -50,6 +55,8 @@ void Network::set_cut(Link one_way, bool cut) {
 }
 
 void Network::reset(Link link) {
+  clock_.require_turn();
+  if (WakeThread::present) return;
   const Direction direction = direction_of(link);
   End& own = end(link.first, direction);
   if (own.connection == Connection::none) return;
@@ -104,6 +111,17 @@ void Network::redial(NodeId from, Direction direction, fabric::Redial request) {
 void Network::set_bandwidth_share(Link one_way, double share) {
   condition(one_way).bandwidth_share = share;
   if (real_links_) real_links_->set_link_share(one_way.first, direction_of(one_way), share);
+}
+
+void Network::set_damaged_share(Link one_way, double share) {
+  condition(one_way).damaged_share = share;
+  if (share > 0) is_local_ = false;
+}
+
+std::uint64_t Network::packets_carried() const {
+  std::uint64_t packets = 0;
+  for (const Station& station : stations_) packets += station.packets_sent;
+  return packets;
 }
 
 void Network::set_port_shares(NodeId node, double inward, double outward) {
@@ -183,7 +201,7 @@ Time Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, T
   needed_by += transit;
   Time& last_arrival = far_end(from, direction).last_arrival;
   last_arrival = std::max(last_arrival, clock_.now() + transit);
-  ++carried_;
+  ++stations_[index(from)].packets_sent;
   post(*own.neighbour, opposite(direction), News::packet, std::move(packet), needed_by);
   return last_arrival;
 }
@@ -194,8 +212,18 @@ void Network::post(NodeId to, Direction from, News news, fabric::Packet&& packet
                                far_end(to, from).sent.stalled_until});
   needed_by = std::max(needed_by, own.last_arrival);
   own.unread_bytes += packet.payload.size;
-  stations_[index(to)].inbox.push_back(
-      {news, from, own.connection, own.last_arrival, needed_by, std::move(packet)});
+  Station& station = stations_[index(to)];
+  const WakeTurn turn = clock_.turn();
+  const bool may_meet_others = WakeThread::present != nullptr;
+  while (may_meet_others && station.is_being_posted_to.test_and_set(std::memory_order_acquire))
+    std::this_thread::yield();
+  auto place = station.inbox.end();
+  if (may_meet_others || clock_.is_catching_up()) {
+    while (place != station.inbox.begin() && place[-1].posted_in > turn) --place;
+  }
+  station.inbox.insert(
+      place, {news, from, own.connection, own.last_arrival, needed_by, turn, std::move(packet)});
+  station.is_being_posted_to.clear(std::memory_order_release);
   clock_.set_alarm(to, needed_by);
 }
 
@@ -203,17 +231,18 @@ Time Network::deliver(NodeId to, engine::Node& node) {
   std::vector<Arrival>& inbox = stations_[index(to)].inbox;
   if (inbox.empty()) return kNever;
   // A fault that strikes while the node is reading may add to the inbox, or clear it.
-  in_hand_.swap(inbox);
+  thread_local std::vector<Arrival> in_hand;
+  in_hand.swap(inbox);
   Time next = kNever;
-  for (Arrival& arrival : in_hand_) {
+  for (Arrival& arrival : in_hand) {
     if (arrival.time <= clock_.now()) continue;
     next = std::min(next, arrival.needed_by);
     inbox.push_back(std::move(arrival));
   }
-  for (Arrival& arrival : in_hand_) {
+  for (Arrival& arrival : in_hand) {
     if (arrival.time <= clock_.now()) hand_over(to, arrival, node);
   }
-  in_hand_.clear();
+  in_hand.clear();
   return next;
 }
 

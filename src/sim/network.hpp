@@ -32,6 +32,7 @@ class Network {
   void abort(Link link);
   void stall_connection(Link one_way, Time until);
   void redial(NodeId from, Direction direction, fabric::Redial request);
+  void set_damaged_share(Link one_way, double share);
   Condition& condition(Link one_way) { return end(one_way.first, direction_of(one_way)).sent; }
   double bandwidth_share(NodeId from, Direction direction) {
     return end(from, direction).sent.bandwidth_share;
@@ -50,7 +51,9 @@ class Network {
   // Gives the node all that has come, and returns when it needs the next thing that has not.
   Time deliver(NodeId to, engine::Node& node);
   void list_working_set(NodeId node, base::WorkingSet& set) const;
-  std::uint64_t packets_carried() const { return carried_; }
+  std::uint64_t packets_carried() const;
+  // Whether nodes that are no neighbours share nothing, not even random draws.
+  bool is_local() const { return is_local_; }
 
  private:
   enum class Connection : std::uint32_t { none };
@@ -74,12 +77,15 @@ class Network {
     Connection connection{};
     Time time;
     Time needed_by;
+    WakeTurn posted_in;
     fabric::Packet packet;
   };
-  struct Station {
+  struct alignas(base::kCacheLine) Station {
     Presence presence = Presence::silent;
     Direction sent_data_to{};  // Last. It is likely to do so again.
+    std::atomic_flag is_being_posted_to;
     std::vector<Arrival> inbox;
+    std::uint64_t packets_sent = 0;
     std::array<End, 4> ends;
   };
 
@@ -113,9 +119,8 @@ class Network {
   NoisyMachines machines_;
   std::optional<RealLinks> real_links_;  // With emulation off.
   std::vector<Station> stations_;
-  std::vector<Arrival> in_hand_;
   std::uint32_t connections_ = 0;
-  std::uint64_t carried_ = 0;
+  bool is_local_;
 };
 
 }  // namespace gridcast::sim

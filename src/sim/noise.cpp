@@ -78,8 +78,7 @@ void NoisyMachines::repeat(double share, Duration burst, Duration after,
 }
 
 Duration NoisyMachines::transit(NodeId from, NodeId to, std::size_t bytes) {
-  const bool is_quiet = noise_.row_intake == 0 && noise_.row_delay + noise_.row_stall == Duration{};
-  if (is_quiet || !placement_.separates(from, to)) return {};
+  if (has_quiet_paths() || !placement_.separates(from, to)) return {};
   const Path path{placement_.machine(from), placement_.machine(to)};
   const Duration length =
       noise_.row_intake > 0 ? LinkSpeed{noise_.row_intake}.transmission(bytes) : Duration{};

@@ -33,6 +33,9 @@ class NoisyMachines {
 
   // How long a packet of this size, which is sent now, spends between two neighbours' machines.
   Duration transit(NodeId from, NodeId to, std::size_t bytes);
+  bool has_quiet_paths() const {
+    return noise_.row_intake == 0 && noise_.row_delay + noise_.row_stall == Duration{};
+  }
 
  private:
   using Path = std::pair<std::size_t, std::size_t>;  // From one machine to another.

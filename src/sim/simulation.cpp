@@ -6,6 +6,7 @@
 #include "base/invariant.hpp"
 #include "sim/huge_heap.hpp"
 #include "sim/incarnation.hpp"
+#include "sim/parallel_wakes.hpp"
 
 namespace gridcast::sim {
 namespace {
@@ -15,6 +16,12 @@ constexpr std::uint64_t kMostStepsAtOnce = 100'000;
 constexpr std::size_t kMostNodesDescribed = 64;
 // Fewer stay in the cache, and lose more than they gain by what is done for those that do not.
 constexpr std::size_t kLeastColdNodes = 200;
+
+bool can_use_threads(const Setup& setup) {
+  return setup.threads > 1 && setup.speed.latency > Duration{} && setup.jitter == Duration{} &&
+         setup.planning_step == Duration{} && !setup.tamper && !setup.casting_votes &&
+         !setup.measured_rate;
+}
 
 std::string describe(const engine::Status& status) {
   std::string text = fmt::format(
@@ -39,7 +46,15 @@ class Simulation::World {
   World(Setup setup, RankProgram program)
       : context(std::move(setup), std::move(program)),
         nodes(context.setup.first_map.shape().size()) {
-    if (nodes.size() >= kLeastColdNodes) context.working_sets.resize(nodes.size());
+    const Setup& given = context.setup;
+    if (nodes.size() >= kLeastColdNodes || can_use_threads(given))
+      context.working_sets.resize(nodes.size());
+    if (can_use_threads(given)) {
+      const Shape& shape = given.first_map.shape();
+      threads.emplace(std::min<std::size_t>(given.threads, shape.rows), shape, given.speed.latency,
+                      context.clock, context.working_sets,
+                      [this](NodeId node) { nodes[index(node)]->wake(); });
+    }
     for (const NodeId node : context.setup.first_map.live_nodes()) {
       nodes[index(node)] = std::make_shared<Incarnation>(context, node, 0);
     }
@@ -47,14 +62,25 @@ class Simulation::World {
 
   // Asks for what the next node will need, so that it comes while this one works.
   void wake(NodeId node) {
+    if (threads && threads->catch_up(node)) return;
     if (!context.working_sets.empty()) {
       const auto [next, after_next] = context.clock.upcoming();
       context.working_sets[index(after_next)].prefetch_list();
       __builtin_prefetch(&nodes[index(next)]);
-      context.next_set = &context.working_sets[index(next)];
-      context.parts_left = SimContext::kPrefetchParts;
+      context.next_set().expect(context.working_sets[index(next)]);
     }
     nodes[index(node)]->wake();
+  }
+
+  // Returns whether threads have woken the nodes that were due next.
+  bool use_threads(Time limit) {
+    constexpr int kFewestWindows = 4;  // That are worth handing the alarms over.
+    Clock& clock = context.clock;
+    if (!threads || !clock.is_calm() || !context.network.is_local()) return false;
+    const Time end = std::min(clock.next_action(), limit);
+    if (end - clock.next() < kFewestWindows * context.setup.speed.latency) return false;
+    threads->run_until(end);
+    return true;
   }
 
   void kill(NodeId node, Presence afterwards) {
@@ -84,6 +110,7 @@ class Simulation::World {
   std::vector<std::shared_ptr<Incarnation>> replaced;  // Until the present step is over.
   std::map<Link, std::shared_ptr<Duration>> flapping;  // Each goes on while its period is here.
   bool stopped = false;
+  std::optional<ParallelWakes> threads;
   std::function<Duration(Time since)> time_needed = [](Time /*since*/) { return Duration(); };
 };
 
@@ -104,7 +131,9 @@ std::optional<std::string> Simulation::run() {
     if (steps_at_once > kMostStepsAtOnce + 1000 * world_->nodes.size())
       return world_->describe_hang("spinning");
     if (!context.working_sets.empty()) keep_heap_in_huge_pages();
+    if (world_->use_threads(limit)) continue;
     if (const std::optional<NodeId> node = context.clock.step()) world_->wake(*node);
+    if (context.clock.is_spoilt()) throw RanAhead();
     world_->replaced.clear();
   }
   return context.complaint;
@@ -179,7 +208,7 @@ void Simulation::flap(Link link, Duration period) {
 
 void Simulation::corrupt(Link link, double share) {
   for (const Link& way : {link, Link(link.second, link.first)}) {
-    world_->context.network.condition(way).damaged_share = share;
+    world_->context.network.set_damaged_share(way, share);
   }
 }
 
@@ -217,6 +246,7 @@ void Simulation::stall_connection(Link link, Duration duration) {
 }
 
 std::optional<engine::Status> Simulation::status(NodeId node) const {
+  world_->context.clock.require_turn();
   const std::shared_ptr<Incarnation>& present = world_->nodes[index(node)];
   return present ? present->status() : std::nullopt;
 }

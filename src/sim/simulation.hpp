@@ -1,4 +1,4 @@
-// The second driver: real nodes and real rank programs on a seeded virtual clock, in one thread.
+// The second driver: real nodes and real rank programs on a seeded virtual clock.
 //
 //   sim::Simulation simulation({.first_map = Map({4, 4})}, [](sim::Process& process) {
 //     Communicator world = process.join();
@@ -10,6 +10,7 @@
 
 #include <functional>
 #include <memory>
+#include <stdexcept>
 
 #include "checkpoint/checkpoint_settings.hpp"
 #include "checkpoint/image_memory.hpp"
@@ -54,6 +55,12 @@ struct Setup {
   // wake as real nodes do. See journal/decisions/cpu-per-packet.md.
   bool merges_wake_ups = false;  // As real nodes do. See engine::NodeConfig.
 
+  // That wake nodes, with the same outcome as one (see parallel_wakes.hpp). With several, faults
+  // must come from after(), observers may only take note, `watch` runs on the sender's thread, and
+  // run() may throw RanAhead. Jitter, delay, noisy paths, real links, damaged packets, charges for
+  // planning and `tamper` all need one thread, and then get it.
+  std::size_t threads = 1;
+
   std::uint64_t seed = 0;
   Duration jitter{};  // A node or a rank wakes up to this late.
   Duration delay{};   // A connection holds what it carries for up to this long.
@@ -88,6 +95,13 @@ class Process {
 
   // For join(). A folder is a real one, whose work takes no simulated time and does not replay.
   checkpoint::CheckpointSettings checkpoints;
+};
+
+// Some nodes had been run past a moment that then turned out to matter to them. Use one thread.
+struct RanAhead : std::runtime_error {
+  RanAhead()
+      : std::runtime_error(
+            "the simulation's threads ran past a moment that mattered: simulate this on one") {}
 };
 
 using RankProgram = std::function<void(Process&)>;
