@@ -6,22 +6,17 @@
 
 namespace gridcast {
 
-// A rank has at most one. Any thread may call it.
-class GRIDCAST_API MessageQueue {
- public:
-  explicit MessageQueue(Communicator watched) : watched_(std::move(watched)) {}
-
+// A rank has one, which all its communicators share. Any thread may call it.
+struct GRIDCAST_API MessageQueue {
   // `label` must not be null. Unlike other requests' buffers, these may overlap.
   static Request start(Communicator& communicator, const SendCall& call, void* label);
   static Request start(Communicator& communicator, const ReceiveCall& call, void* label);
 
   // Adds the label of each request that has ended since the last call, even by a cancel(). It waits
-  // only while there is none. If it `watches`, a message on `watched` that no receive has taken
-  // ends the wait too, and it returns whether there is one.
-  bool take(std::vector<void*>& ended, std::chrono::nanoseconds timeout, bool watches);
-
- private:
-  Communicator watched_;
+  // only while there is none, and none of the `watched` has a message that no receive has taken.
+  // Returns whether one of them has.
+  static bool take(const Communicator& world, std::vector<void*>& ended,
+                   std::chrono::nanoseconds timeout, std::span<const Communicator* const> watched);
 };
 
 }  // namespace gridcast

@@ -101,9 +101,10 @@ Request MessageQueue::start(Communicator& communicator, const ReceiveCall& call,
   return begin_receive(Access::shared_handle(communicator), call, Waits::no, label);
 }
 
-bool MessageQueue::take(std::vector<void*>& ended, std::chrono::nanoseconds timeout, bool watches) {
-  const CommHandle& handle = Access::handle(watched_);
-  return handle.session->take_ended_messages(ended, watches ? handle.status : nullptr, timeout);
+bool MessageQueue::take(const Communicator& world, std::vector<void*>& ended,
+                        std::chrono::nanoseconds timeout,
+                        std::span<const Communicator* const> watched) {
+  return Access::handle(world).session->take_ended_messages(ended, watched, timeout);
 }
 
 std::optional<Outcome> wait_alone_for(Request& request, std::chrono::nanoseconds slice) {

@@ -105,8 +105,8 @@ class Session : public std::enable_shared_from_this<Session> {
   // See session_messages.cpp. await(), abandon() and discard() take a message's request too.
   void begin_message(PendingMessage& message, std::string_view refusal);
   bool cancel(PendingCall& pending);
-  // MessageQueue::take(). `watched` may be null.
-  bool take_ended_messages(std::vector<void*>& labels, const std::shared_ptr<CommStatus>& watched,
+  // MessageQueue::take().
+  bool take_ended_messages(std::vector<void*>& labels, std::span<const Communicator* const> watched,
                            Duration timeout);
   void require_no_message(const CommStatus& status);  // Throws std::invalid_argument.
 

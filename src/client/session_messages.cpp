@@ -109,11 +109,15 @@ void Session::wait_for_message(Lock& lock, PendingMessage& message,
 }
 
 bool Session::take_ended_messages(std::vector<void*>& labels,
-                                  const std::shared_ptr<CommStatus>& watched, Duration timeout) {
+                                  std::span<const Communicator* const> watched, Duration timeout) {
   if (ProcessMutex::interrupted()) return false;
   Lock lock(mutex_);
   std::vector<void*>& ended = mail_->ended_labels();
-  const auto has_message = [&] { return watched && mail_->has_message_on(watched); };
+  const auto has_message = [&] {
+    return std::ranges::any_of(watched, [this](const Communicator* one) {
+      return mail_->has_message_on(Access::handle(*one).status);
+    });
+  };
   const auto has_news = [&] { return !ended.empty() || has_message(); };
   if (ended.empty()) {
     const Awaiting awaiting{++standing_.awaited_calls};

@@ -20,11 +20,12 @@ class Completions {
   bool empty() const { return waiting_.empty(); }
   void add(const Completion& completion) { waiting_.push_back(completion); }
 
-  // As fi_cq_read() and fi_cq_readerr().
-  ssize_t read(fi_cq_tagged_entry* out, std::size_t most) {
+  // As fi_cq_read() and fi_cq_readerr(). Each format of an entry begins as the next does.
+  template <class Entry>
+  ssize_t read(Entry* out, std::size_t most) {
     std::size_t count = 0;
     for (; count < most && !empty() && waiting_.front().error == 0; waiting_.pop_front())
-      out[count++] = waiting_.front().entry;
+      std::memcpy(&out[count++], &waiting_.front().entry, sizeof(Entry));
     if (count > 0) return static_cast<ssize_t>(count);
     return empty() ? -FI_EAGAIN : -FI_EAVAIL;
   }
@@ -32,7 +33,7 @@ class Completions {
   ssize_t read_error(fi_cq_err_entry& out) {
     if (empty() || waiting_.front().error == 0) return -FI_EAGAIN;
     const Completion& first = waiting_.front();
-    std::memcpy(&out, &first.entry, sizeof first.entry);  // The two begin alike.
+    std::memcpy(&out, &first.entry, sizeof first.entry);
     out.olen = first.cut_off;
     out.err = first.error;
     out.prov_errno = 0;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "ending.hpp"
+#include "gridcast/message_queue.hpp"
 #include "open_mpi.hpp"
 
 namespace gridcast::ofi {
@@ -26,8 +27,8 @@ bool has_drop_in() {
       [](const char* library) { return ::dlopen(library, RTLD_LAZY | RTLD_NOLOAD) != nullptr; });
 }
 
-Communicator duplicate(Communicator& world) {
-  const Split copy = world.duplicate("untagged");
+Communicator duplicate(Communicator& world, std::string_view name) {
+  const Split copy = world.duplicate(name);
   require_success(copy.outcome);
   return copy.communicator.value();
 }
@@ -35,7 +36,7 @@ Communicator duplicate(Communicator& world) {
 }  // namespace
 
 HostEndpoint::HostEndpoint(Communicator world)
-    : world_(std::move(world)), untagged_(duplicate(world_)) {
+    : world_(std::move(world)), untagged_(duplicate(world_, "untagged")) {
   if (std::ssize(world_.members()) != world_.size())
     refuse_job("an MPI job needs all of its ranks, but some nodes are declared dead");
   const Outcome alike = world_.run({.signature = has_drop_in() ? "with the drop-in" : "without"});
@@ -62,9 +63,40 @@ ssize_t HostEndpoint::receive(const Posting& posting) {
   }
   // A host that probes in a loop finds an answer in each read(), which therefore moves nothing.
   advance(lock, /*may_sleep=*/false);
-  const bool may_sleep = transfers_.completions().empty() && host_waits();
+  const bool may_sleep = !has_completions() && host_waits();
   if (transfers_.peek(posting, may_sleep ? kShortestSleep : 0ns)) is_busy_ = true;
   return 0;
+}
+
+void HostEndpoint::open_remote_memory() {
+  Communicator accesses = duplicate(world_, "accesses");
+  Communicator bodies = duplicate(world_, "bodies");
+  const std::lock_guard lock(mutex_);
+  remote_.emplace(std::move(accesses), std::move(bodies));
+}
+
+void HostEndpoint::start_access(const RemoteAccess& access, std::span<std::byte> local, Rank target,
+                                void* context) {
+  const std::lock_guard lock(mutex_);
+  is_busy_ = true;
+  remote_.value().start(access, local, target, context);
+}
+
+// Open MPI mostly reads the other queue in the same turn, but not while it flushes its accesses.
+ssize_t HostEndpoint::read_accesses(fi_cq_entry* out, std::size_t most) {
+  std::unique_lock lock(mutex_);
+  RemoteMemory& remote = remote_.value();
+  if (remote.completions().empty() && !remote.is_idle()) advance(lock, /*may_sleep=*/false);
+  return remote.completions().read(out, most);
+}
+
+bool HostEndpoint::has_completions() {
+  return !transfers_.completions().empty() || (remote_ && !remote_->completions().empty());
+}
+
+bool HostEndpoint::is_idle() {
+  const std::lock_guard lock(mutex_);
+  return transfers_.is_idle() && (!remote_ || remote_->is_idle());
 }
 
 bool HostEndpoint::host_waits() const {
@@ -75,13 +107,19 @@ bool HostEndpoint::host_waits() const {
 // Returns whether there was any.
 bool HostEndpoint::take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout) {
   std::vector<void*> ended = std::move(labels_);
-  const bool watches = transfers_.has_room_for_untagged();
+  std::array<const Communicator*, 2> watched{};
+  std::size_t count = 0;
+  if (transfers_.has_room_for_untagged()) watched[count++] = &untagged_;
+  if (remote_) watched[count++] = &remote_->accesses();
   lock.unlock();
-  const bool has_untagged = queue_.take(ended, timeout, watches);
+  const bool has_come = MessageQueue::take(world_, ended, timeout, std::span(watched).first(count));
   lock.lock();
-  for (void* const label : ended) transfers_.on_ended(label);
-  if (has_untagged) transfers_.take_untagged();
-  const bool has_news = has_untagged || !ended.empty();
+  for (void* const label : ended) {
+    if (!remote_ || !remote_->on_ended(label)) transfers_.on_ended(label);
+  }
+  const bool has_taken =
+      has_come && (transfers_.take_untagged() || (remote_ && remote_->take_access()));
+  const bool has_news = has_taken || !ended.empty();
   is_busy_ = is_busy_ || has_news;
   ended.clear();
   labels_ = std::move(ended);
@@ -98,9 +136,9 @@ void HostEndpoint::advance(std::unique_lock<std::mutex>& lock, bool may_sleep) {
     idle = now - *idle_since_;
   }
   if (idle >= kWaitBeforeRelease) transfers_.release_short_sends();
-  if (may_sleep && transfers_.completions().empty())
+  if (may_sleep && !has_completions())
     return void(take_news(lock, std::clamp(idle / 4, kShortestSleep, kLongestSleep)));
-  while (take_news(lock, 0ns) && transfers_.completions().empty()) {
+  while (take_news(lock, 0ns) && !has_completions()) {
   }
   // The node's own thread may be waiting for this core.
   if (!is_busy_ && idle >= kShortestSleep) std::this_thread::yield();
@@ -140,8 +178,9 @@ void HostEndpoint::leave() {
   };
   if (never_matched_) never_matched_->cancel();
   with_transfers([](Transfers& transfers) { transfers.cancel_receives(); });
-  while (!with_transfers([](Transfers& transfers) { return transfers.is_idle(); })) drop_all();
+  while (!is_idle()) drop_all();
   meet("the end of MPI_Finalize", drop_all);
+  while (!is_idle()) drop_all();  // It may have answered an access meanwhile.
   world_.leave();
 }
 

@@ -1,12 +1,13 @@
-// The one endpoint of a process, which is its rank in the Gridcast job: it joins, waits and leaves.
+// What lies behind a process's endpoints, which is its rank in the Gridcast job: it joins, waits
+// and leaves.
 #pragma once
 
 #include <atomic>
 #include <mutex>
 
 #include "ending.hpp"
-#include "gridcast/message_queue.hpp"
 #include "gridcast/provided_rank.hpp"
+#include "remote_memory.hpp"
 #include "transfers.hpp"
 
 namespace gridcast::ofi {
@@ -34,24 +35,32 @@ class HostEndpoint final : public ProvidedRank {
   ssize_t receive(const Posting& posting);
   ssize_t read(fi_cq_tagged_entry* out, std::size_t most);  // As fi_cq_read().
 
+  // These are for RemoteMemory's endpoint. The first is collective over the job.
+  void open_remote_memory();
+  void start_access(const RemoteAccess& access, std::span<std::byte> local, Rank target,
+                    void* context);
+  ssize_t read_accesses(fi_cq_entry* out, std::size_t most);
+
  private:
   using Clock = std::chrono::steady_clock;
 
   explicit HostEndpoint(Communicator world);
   bool host_waits() const;
+  bool has_completions();
+  bool is_idle();
   void advance(std::unique_lock<std::mutex>& lock, bool may_sleep);
   bool take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout);
   void meet(std::string_view place, const std::function<void()>& meanwhile);
 
   Communicator world_;
   Communicator untagged_;
-  MessageQueue queue_{untagged_};
   std::atomic<bool (*)()> host_waits_ = nullptr;
   bool has_finished_ = false;
   std::optional<Request> never_matched_;
 
   std::mutex mutex_;
   Transfers transfers_{world_, untagged_};
+  std::optional<RemoteMemory> remote_;
   std::vector<void*> labels_;  // Only to keep its memory.
   bool is_busy_ = false;       // Something has begun or ended since the last read.
   bool has_just_read_ = false;

@@ -19,6 +19,10 @@ bool host_version_starts_with(std::string_view start) {
 
 bool host_is_open_mpi() { return host_version_starts_with("Open MPI"); }
 
+bool host_needs_remote_memory() {
+  return host_is_open_mpi() && !host_version_starts_with("Open MPI v4.");
+}
+
 std::optional<Tag> forgotten_acknowledgement(Tag tag) {
   // Its tags have these bits where a provider has remote data (mtl_ofi_types.h).
   constexpr Tag kSynchronous = Tag{1} << 32U;

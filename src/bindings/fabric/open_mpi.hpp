@@ -8,6 +8,9 @@ namespace gridcast::ofi {
 // Only the drop-in keeps that from losing data: see its open_mpi_flaws.hpp.
 bool host_is_open_mpi();
 
+// The other hosts make their one-sided calls of messages.
+bool host_needs_remote_memory();
+
 // Open MPI's receiver answers an MPI_Ssend with an empty message. Before version 5 it forgets to if
 // the receive is an MPI_Mrecv, and the sender hangs, over any provider. For a claimed message with
 // this tag, this gives the tag of the answer that is missing.

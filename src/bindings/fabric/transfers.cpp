@@ -152,10 +152,10 @@ void Transfers::deliver_claimed(Open& claim) {
   close(claim);
 }
 
-void Transfers::take_untagged() {
-  if (!has_room_for_untagged()) return;
+bool Transfers::take_untagged() {
+  if (!has_room_for_untagged()) return false;
   const std::optional<Outcome> found = untagged_.try_probe(any_rank);
-  if (!found) return;
+  if (!found) return false;
   require_success(*found);
   Posting& buffer = untagged_buffers_.front();
   Open& receive = open(buffer, FI_RECV);
@@ -167,9 +167,10 @@ void Transfers::take_untagged() {
   const std::size_t used = (found->bytes() + kAlignment - 1) / kAlignment * kAlignment;
   buffer.buffer = buffer.buffer.subspan(std::min(used, buffer.buffer.size()));
   const std::uint64_t is_shared = buffer.flags & FI_MULTI_RECV;
-  if (is_shared != 0 && buffer.buffer.size() >= least_room_) return;
+  if (is_shared != 0 && buffer.buffer.size() >= least_room_) return true;
   receive.completion.entry.flags |= is_shared;  // It tells the host that the buffer is used up.
   untagged_buffers_.pop_front();
+  return true;
 }
 
 void Transfers::on_ended(void* label) {

@@ -47,7 +47,7 @@ class Transfers {
   bool has_room_for_untagged() const {
     return !is_receiving_untagged_ && !untagged_buffers_.empty();
   }
-  void take_untagged();  // One may have come.
+  bool take_untagged();  // Returns whether one had come, and has room.
   void release_short_sends();
   Completions& completions() { return completions_; }
 

@@ -26,10 +26,14 @@ std::map<std::string, std::string> open_mpi_variables() {
       {"OMPI_MCA_pml", "cm"},
       {"OMPI_MCA_mtl", "ofi"},
       {"OMPI_MCA_mtl_ofi_provider_include", "gridcast"},
-      {"OMPI_MCA_btl", "self"},
+      // For the one-sided calls of Open MPI 5. Open MPI 4 has `osc pt2pt`.
+      {"OMPI_MCA_btl", "self,ofi"},
+      {"OMPI_MCA_osc_rdma_mtls", "ofi"},
+      // Or it would take the MPI_MAX of signed integers as that of unsigned ones.
+      {"OMPI_MCA_osc_rdma_acc_use_amo", "0"},
       // The others use shared memory or other networks, or sum by where the ranks happen to run.
       {"OMPI_MCA_coll", "^han,sm,hcoll,ucc,xhc,acoll,adapt"},
-      {"OMPI_MCA_osc", "^ucx,rdma"},
+      {"OMPI_MCA_osc", "^ucx"},
       // Or Open MPI 4 takes a rank that its own mpirun has not started for a job of one.
       {"OMPI_MCA_schizo", "^orte,slurm,flux,jsm"},
       {"OMPI_MCA_ess", "pmi"},
