@@ -13,6 +13,7 @@
 | When a rank may sleep | When the drop-in says that this thread is in a blocking call. | A host polls alike in `MPI_Wait` and `MPI_Test`. Telling them apart by the gaps between polls would stall a loop that computes a little between tests. |
 | Short sends | `inject_size` is 0. A send that has waited for a millisecond is reported as complete, and goes on from a copy, up to 16 MiB. | An injected send can only be refused with `FI_EAGAIN`, which MPICH retries inside `MPI_Isend`: a right program would deadlock. With no such release, programs that all send first would. |
 | `MPI_Mprobe` | The provider receives the message at once, into a buffer of its own. | A claimed state in the matcher would have changed the model, for a copy that only this call pays. |
+| Open MPI 5's windows | A second endpoint with reads, writes and atomics, for its `btl ofi` (`remote_memory.hpp`). | I first gave that `btl` plain messages, on which Open MPI can build windows over TCP. It aborts: `btl ofi` does not say whom a message is from. |
 | The end | A barrier, in which leftovers are dropped, before any rank leaves. | A receive from a rank that has left gives `mismatch`, although the program may yet cancel it. |
 
 ## What the hosts get wrong
@@ -23,6 +24,7 @@ mpi4py's tests and reading `mtl_ofi.h` found these. None is in a path that Open 
 | --- | --- | --- |
 | Open MPI before 4.1.6 | A persistent send of a type without gaps ignores where the type begins: **wrong bytes, with success**. It showed only because one test sent from `MPI_BOTTOM`, and so from address 0. | The drop-in replaces one entry of `mca_pml`. Wrapping `MPI_Send_init` would miss all-to-alls and one-sided calls, which use it inside. |
 | Open MPI 4.1 and 5.0 | `MPI_Mrecv` never unpacks a type with gaps: **no data, with success**. | The drop-in unpacks. I first refused such an `MPI_Imrecv`, and mpi4py's `pkl5` turned out to make them. |
+| Open MPI 5.0 | It asks for an atomic `MPI_MAX` of any integer as unsigned. | The launcher turns those atomics off, and the provider offers none. |
 | Open MPI 4.1 | `MPI_Mrecv` does not answer `MPI_Ssend`, which hangs. | The provider answers. |
 | Open MPI 4.1 | `MPI_Cancel` of a send reads a field that was never set, and crashes. | The drop-in lets the cancel fail. |
 
