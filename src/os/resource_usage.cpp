@@ -22,6 +22,14 @@ ProcessMemory process_memory() {
   return memory;
 }
 
+std::size_t proportional_memory() {
+  std::ifstream sizes("/proc/self/smaps_rollup");
+  std::size_t kibibytes = 0;
+  for (std::string word; sizes >> word && word != "Pss:";) continue;
+  sizes >> kibibytes;
+  return kibibytes * 1024;
+}
+
 HostLoad::Ticks HostLoad::read() {
   const CoreTimes cores = all_cores_times();
   const auto ticks_a_second = static_cast<double>(::sysconf(_SC_CLK_TCK));

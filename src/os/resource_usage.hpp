@@ -10,6 +10,8 @@ struct ProcessMemory {
   std::size_t shared = 0;  // Files and shared memory, as of now.
 };
 ProcessMemory process_memory();
+// Its resident bytes now, with each page divided among all its mappings.
+std::size_t proportional_memory();
 
 // From its making on.
 class HostLoad {

@@ -53,7 +53,7 @@ class PauseWatch {
 
 class RankProcess final : public RankEnvironment {
  public:
-  explicit RankProcess(const workload::Script& script) {
+  explicit RankProcess(const workload::Script& script) : shares_buffers_(script.shared_buffers) {
     if (script.measures_delays && settings_.slot() > 0) pause_watch_.emplace(ranks().processes());
     std::signal(SIGCONT, [](int) { ++continuations; });
   }
@@ -88,6 +88,8 @@ class RankProcess final : public RankEnvironment {
 
   // The node's leader maps the same program and the same shared memory.
   std::size_t peak_resident_bytes() const override {
+    // No peak tells how much of it was shared. This is asked while a part's buffers are all held.
+    if (shares_buffers_) return os::proportional_memory();
     const os::ProcessMemory memory = os::process_memory();
     return settings_.slot() == 0 ? memory.peak : memory.peak - memory.shared;
   }
@@ -98,6 +100,7 @@ class RankProcess final : public RankEnvironment {
   }
 
  private:
+  const bool shares_buffers_;
   config::Settings settings_ = config::read_settings();
   RealStore store_;
   RealStore state_store_;

@@ -473,12 +473,8 @@ class Stay {
 
   Loads read_gauges(std::size_t buffer_bytes) {
     const ProcessNumber process = environment_.ranks().number(environment_.process());
-    // The first rank has mapped each shared result twice: to read it, and for its node to write.
-    const std::size_t results = hosts_node() ? results_.bytes() : 0;
-    least_results_ = std::min(least_results_, results);  // The peak may be any part's.
-    const std::size_t resident =
-        std::max(environment_.peak_resident_bytes(), least_results_) - least_results_;
-    Loads loads{.memory = {{process, {resident, buffer_bytes + results}}}};
+    if (hosts_node()) buffer_bytes += results_.bytes();
+    Loads loads{.memory = {{process, {environment_.peak_resident_bytes(), buffer_bytes}}}};
     if (hosts_node()) {
       gauges_.read(world().communicator().statistics(), environment_.process().node, totals_,
                    loads);
@@ -528,7 +524,6 @@ class Stay {
   std::optional<Time> untimed_from_;
   std::map<Store*, SharedStore> shared_stores_;  // By the usual one.
   PartResults results_;
-  std::size_t least_results_ = SIZE_MAX;
   std::vector<Turn> turns_;
   PartTotals totals_;
   Time last_report_ = environment_.now();
