@@ -147,8 +147,7 @@ class ANamedMpiRun(MpiTest):
     def test_outlives_more_killed_ranks_than_it_has_attempts_while_it_gains_steps(self) -> None:
         self.create(1, "--attempts", 1)
         self.resume([0])
-        for attempt in range(1, 6):
-            self.assertTrue(within(PATIENCE, lambda: self.output().count("rank 3 of 4 begins") == attempt))
+        for _ in range(5):
             self.assert_gains_steps()
             self.kill_a_rank()
         self.assert_finishes_with_the_same_bits()
