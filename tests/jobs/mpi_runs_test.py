@@ -4,6 +4,7 @@ import operator
 import os
 import re
 import signal
+import sys
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -32,6 +33,11 @@ class MpiTest(JobTest):
         (self.folder / "next-end").write_text(str(step))
         (self.folder / "next-end").rename(self.folder / "end")
 
+    def beside_slurm(self, *words: object) -> Process:
+        if self.spawn("sh", "-c", "command -v slurmctld && unshare --net --pid --fork true").exit_code() != 0:
+            self.skipTest("it needs root, and the packages in the group `slurm`")
+        return self.spawn(SOURCE / "tests/launch/private-slurm", *words)
+
 
 class AnMpiJob(MpiTest):
     def test_has_ranks_on_spares_and_sends_messages_through_an_idle_one(self) -> None:
@@ -51,8 +57,8 @@ class AnMpiJob(MpiTest):
 
     def test_is_one_job_under_slurm(self) -> None:
         self.end_at(5)
-        job = self.spawn(SOURCE / "tests/launch/private-slurm", "srun", "--nodes", 2, GRIDCAST, "run",
-                         "--mpi", "openmpi", "--grid", "2x2", "--key-file", self.key, "--", self.model)
+        job = self.beside_slurm("srun", "--nodes", 2, GRIDCAST, "run", "--mpi", "openmpi",
+                                "--grid", "2x2", "--key-file", self.key, "--", self.model)
         self.assertIn(bits(5, 4), self.assertEnds(job))
 
     def test_ends_with_any_rank_that_fails_and_says_how(self) -> None:
@@ -80,6 +86,17 @@ class AnMpiJob(MpiTest):
     def test_that_lacks_the_flag_is_warned_of(self) -> None:
         job = self.launch("--grid", "1x2", "--", self.model)
         self.assertTrue(job.says("For one job, add --mpi"))
+
+    def test_prints_what_a_rank_logs_by_pmix_as_open_mpi_5_does(self) -> None:
+        rank = """if True:
+            import ctypes
+            pmix, entry, string = ctypes.CDLL("libpmix.so.2"), ctypes.create_string_buffer(4096), 3
+            pmix.PMIx_Init(None, None, 0)
+            pmix.PMIx_Info_load(entry, b"pmix.log.stderr", b"a last word", string)
+            pmix.PMIx_Log(entry, 1, None, 0)
+            pmix.PMIx_Abort(5, b"", None, 0)"""
+        job = self.launch("--mpi", "openmpi", "--grid", "1x1", "--", sys.executable, "-c", rank)
+        self.assertIn("gridcast: PMIx: a last word", self.assertEnds(job, 5))
 
     def test_for_mpich_trades_values_between_machines_by_pmi(self) -> None:
         """Debian's MPICH cannot use a provider, so this rank speaks the protocol itself."""
@@ -190,6 +207,27 @@ class ANamedMpiRun(MpiTest):
                 self.assertIn(f"has had its signal at {self.newest_step()}\n", output)
         self.resume(range(2))
         self.assert_finishes_with_the_same_bits()
+
+    def test_saves_on_slurms_warning_and_goes_on_once_it_is_requeued(self) -> None:
+        self.create(1)
+        # Slurm kills a job that starts again in the same second, and by itself would hold it back for minutes.
+        script = """
+            job=$(sbatch --parsable --output log --nodes 2 "$@")
+            is_queued() { sleep 0.5; [ -n "$(squeue -h)" ]; }
+            while is_queued && [ ! -e restart-20-0 ]; do :; done
+            scancel --batch --signal=USR1 $job
+            while is_queued && [ -z "$(squeue -h --states PENDING)" ]; do :; done
+            echo 0 > end
+            sleep 2
+            scontrol update job $job StartTime=now
+            while is_queued; do :; done
+            cat log"""
+        slurm = self.beside_slurm("sh", "-c", script, "sh", SOURCE / "tools/gridcast-resume.sbatch", GRIDCAST, "resume",
+                                  "--job-name", "sea", "--checkpoint-folder", "record", *self.flags)
+        first, _, second = self.assertEnds(slurm).partition("requeueing job")
+        self.assertEqual(len(steps := re.findall(r"has had its signal at (\d+)", first)), 4, first)
+        self.assertIn(bits(int(steps[0]) + 1, 4), second)
+        self.assertIn("run sea has finished", second)
 
     def test_is_given_up_if_its_attempts_gain_no_step(self) -> None:
         self.create(1, "--attempts", 2, words=["abort"])

@@ -7,6 +7,7 @@
 #include <deque>
 #include <iostream>
 #include <mutex>
+#include <thread>
 
 #include "base/printable.hpp"
 #include "launch/mpi/pmix_lines.hpp"
@@ -63,7 +64,8 @@ void print(const pmix_proc_t* process, const pmix_info_t* entries, std::size_t c
     if (entry.value.type == PMIX_STRING)
       std::fprintf(stderr, "rank %d says:\n%s\n", rank_of(process), entry.value.data.string);
   }
-  if (done != nullptr) done(PMIX_SUCCESS, context);
+  // libpmix holds a lock until this returns, and `done` takes the same.
+  if (done != nullptr) std::thread(done, PMIX_SUCCESS, context).detach();
 }
 
 pmix_server_module_t callbacks() {
