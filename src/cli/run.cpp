@@ -425,7 +425,9 @@ Action define_create(CLI::App& command) {
 Action define_resume(CLI::App& command) {
   const auto options = add_run_options(command);
   add_resume_options(command, options->job);
-  return [options] {
+  return [options, patience = command.get_option("--give-up-after")] {
+    if (options->job.mpi != launch::MpiHost::none && patience->count() == 0)
+      options->job.named->give_up_after = launch::kMpiGivesUpAfter;
     name_the_run(options->job);
     check_and_complete(*options);
     const int last_code = run_job(*options);

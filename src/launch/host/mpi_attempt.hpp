@@ -16,6 +16,9 @@
 
 namespace gridcast::launch {
 
+// In place of the default of --give-up-after. A majority would not have waited for ranks either.
+inline constexpr Duration kMpiGivesUpAfter = std::chrono::seconds(1);
+
 // In each tick of a named run's launcher.
 void hear_progress(const HeldPlace& launcher);
 

@@ -30,8 +30,11 @@ JobSpec job_of(Site& site) {
     spares.push_back(node_id(place));
   if (!spares.empty()) job.map.set_holders(Holders(spares));
   job.named->command = site.command;
-  if (scene.prepare) job.mpi = MpiHost::openmpi;
-  if (scene.prepare) job.named->prepare = "./prepare";
+  if (scene.prepare) {
+    job.mpi = MpiHost::openmpi;
+    job.named->prepare = "./prepare";
+    job.named->give_up_after = kMpiGivesUpAfter;
+  }
   job.named->most_fruitless_attempts = scene.attempts;
   job.named->life = site.world.draw();
   return job;
