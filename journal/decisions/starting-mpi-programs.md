@@ -36,3 +36,23 @@ early failures. The count is in the launchers' memory and gossip, as early failu
 - With `stop-signal` set, the library's `join()` replaced the model's handler, so the ranks ran on until they were killed. They now get `none`.
 - A launcher that showed what it waited for, during `--prepare`, overwrote the note that tells ranks which nodes are absent. The attempt after a lost machine then waited out `start-timeout`.
   The simulator has no notes, and only the test on real processes found it.
+- The drop-in turned a lost node into an MPI error, and so into the model's `MPI_Abort`. It now ends the attempt as the provider does.
+- libpmix 4.2 deadlocks if a log is answered inside its callback, so Open MPI 5 hung in `MPI_Abort`.
+- With as many standbys as hosts, the simulator had two whole attempts compute at once for 2 s (seed 1005953). Checkpoints are fenced against that, but a model's files are not. A new attempt now
+  waits 7 s if the machines outside it could hold every rank, and none of its founders had ranks in the last.
+- Of 30,000 schedules with `--mpi`, one still fails (seed 1000521, in `open/`): a latecomer that is displaced while it records the finish in a shared folder waits until another machine runs `resume`.
+
+## With real models
+
+MITgcm (the baroclinic gyre with netCDF output, also with `useSingleCpuIO`; the cubed sphere) and ROMS (UPWELLING, uneven tiles), unchanged, on Debian's Open MPI 4.1. They ran on three loopback
+machines with two or three ranks a node, and on six namespaces of `tools/kernel-grid` with one. The machine's load was 35 to 75 on 32 cores. These are single runs, from the fault to the model's computing again.
+
+| fault | seconds |
+| --- | --- |
+| A killed rank, also while restart files are written | 2.1 to 5.7 |
+| A silent machine, with spares | 11.1 to 12.3 |
+| The same with two hosts and a standby | 15.6 and 16.2 at first; 11.8 and 12.0 once `give-up-after` was 1 s |
+| A power cut, with one machine still away | 10.5, of which 8 are the wait for that |
+| A cut link | No new attempt |
+
+The gyre's pickups and ROMS's history had the bytes of an undisturbed run under `mpirun`. The cubed sphere's did not, since its restart is not exact in `EtaH`: a restart under `mpirun` gave our bytes.

@@ -13,6 +13,8 @@ using bootstrap::StopOrder;
 
 // As under mpirun. A handler that would save needs all ranks, and so could only hang.
 constexpr std::size_t kTicksToDie = ticks_in(std::chrono::seconds(1));
+// The launchers of an attempt read their folder every 5 s.
+constexpr std::size_t kTicksForRival = ticks_in(std::chrono::seconds(7));
 
 }  // namespace
 
@@ -22,6 +24,8 @@ void hear_progress(const HeldPlace& launcher) {
     if (status.named.progress.attempt > known.attempt) known = status.named.progress;
   }
   launcher.own.named.progress = known;
+  if (!launcher.gossip.offer())
+    launcher.own.named.had_mpi_ranks_in = launcher.job.named->had_mpi_ranks_in;
 }
 
 StopOrder MpiAttempt::meant_by(StopOrder order) {
@@ -47,14 +51,37 @@ void MpiAttempt::seat_ranks() {
   if (!job.map.holders().spares().empty())
     holders_ = Holders(job.map.holders().spares(), first.moves);
   launcher_.actions.seat_mpi_ranks(first.moves);
+  if (!job.named || launcher_.gossip.came_back()) return;
+  for (const NodeId node : job.map.live_nodes()) {
+    if (holders_.home_held_by(node) &&
+        launcher_.layout.machine_of_node[index(node)] == launcher_.layout.self)
+      job.named->had_mpi_ranks_in = launcher_.gossip.offer().value().attempt.number;
+  }
+}
+
+// A founder that had ranks in the last attempt has ended that, by leaving it.
+bool MpiAttempt::may_have_a_rival() const {
+  const JobLayout& layout = launcher_.layout;
+  const AttemptOffer& offer = launcher_.gossip.offer().value();
+  const std::uint64_t last = offer.attempt.number - 1;
+  const auto founders = static_cast<std::size_t>(
+      std::ranges::count_if(offer.founders, [](std::uint64_t life) { return life != 0; }));
+  const std::size_t others = std::max(layout.pool.size(), layout.machines.size()) - founders;
+  std::vector<std::size_t> nodes(layout.machines.size());  // By place.
+  for (const std::size_t at : layout.machine_of_node) ++nodes[at];
+  const std::size_t needed = launcher_.job.ranks().size() / launcher_.job.ranks_per_node;
+  return last > launcher_.job.named->created_as && others * std::ranges::max(nodes) >= needed &&
+         std::ranges::none_of(launcher_.statuses(), [=](const LauncherStatus& it) {
+           return it.named.has_claimed && it.named.had_mpi_ranks_in == last;
+         });
 }
 
 StartVerdict MpiAttempt::prepare() {
-  if (!launcher_.job.named || launcher_.job.named->prepare.empty() || launcher_.gossip.came_back())
-    return {StartVerdict::Outcome::begun};
-  NamedRun& named = *launcher_.job.named;
-  AttemptStatus& own = launcher_.own.named;
-  own.is_preparing = true;
+  if (!launcher_.job.named || launcher_.gossip.came_back()) return {StartVerdict::Outcome::begun};
+  const NamedRun& named = *launcher_.job.named;
+  launcher_.own.named.is_preparing = true;
+  if (ticks_for_rival_++ < kTicksForRival && may_have_a_rival()) return {};
+  if (named.prepare.empty()) return {StartVerdict::Outcome::begun};
   const std::size_t machine =
       launcher_.layout.machine_of_node[index(holders_.holder(holders_.home_numbered(0)))];
   if (machine == launcher_.layout.self) {

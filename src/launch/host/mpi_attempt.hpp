@@ -3,7 +3,8 @@
 // Messages: the `progress` in each launcher's AttemptStatus, and stop orders.
 //
 // 1. Before a named run's attempt starts any rank, the machine that is to have rank 0 runs the
-//    command of --prepare. The other founders wait for the step that it prints.
+//    command of --prepare. The other founders wait for the step that it prints. If the last attempt
+//    may still be whole on other machines, all first wait until those have read the new claim.
 // 2. That step shows whether the last attempt was in vain. A run that keeps failing without
 //    gaining a step is given up here, and not while it seeks.
 // 3. An MPI program learns its rank before it joins. So the launchers seat all ranks, as the first
@@ -39,11 +40,13 @@ class MpiAttempt {
   static bootstrap::StopOrder stop_by_signal();
 
  private:
+  bool may_have_a_rival() const;
   void judge(const PlaceFacts::Prepared& prepared);
   std::string loss(std::span<const NodeId> dead) const;
 
   const HeldPlace& launcher_;
   Holders holders_;
+  std::size_t ticks_for_rival_ = 0;
   std::size_t ticks_preparing_ = 0;
   std::size_t ticks_since_failure_ = 0;
 };

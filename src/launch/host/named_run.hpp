@@ -93,6 +93,7 @@ struct NamedRun {
   std::uint64_t most_fruitless_attempts = 10;
   std::string prepare;  // The command of --prepare.
   Progress progress;
+  std::uint64_t had_mpi_ranks_in = 0;  // The last such attempt.
   bool lost_disks = false;  // Until this machine knows of an attempt, which may then save.
 
   // This machine has had ranks, or has stood by, in an attempt. So its command and its folder have
@@ -194,7 +195,8 @@ struct AttemptStatus {
   std::uint64_t own_input = 0;  // Likewise: a checksum of this machine's, or 0 if it has none.
   bool cannot_start = false;    // These two are in spoilers.hpp.
   std::vector<std::string> spoilers;
-  bool is_preparing = false;  // These two are in mpi_attempt.hpp.
+  bool is_preparing = false;  // These three are in mpi_attempt.hpp.
+  std::uint64_t had_mpi_ranks_in = 0;
   Progress progress;
 
   bool operator==(const AttemptStatus&) const = default;
@@ -202,7 +204,7 @@ struct AttemptStatus {
     return std::tie(command, life, cannot_start, spoilers, early_failures, disk, lack_of_disks,
                     has_claimed, is_won, records_written, health, disk_stalls, is_ending, has_ended,
                     is_end_recorded, knows_the_end, input, had_no_input, own_input, is_preparing,
-                    progress);
+                    had_mpi_ranks_in, progress);
   }
 };
 

@@ -16,3 +16,12 @@ foreach(first 0 500 1000 1500 1000000)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/launcher-campaign
                    --program $<TARGET_FILE:launcher-schedules> --first ${first} --count 500 --jobs 1)
 endforeach()
+
+# These still break a promise (journal/decisions/starting-mpi-programs.md). A fix moves its scene.
+file(GLOB open_scenes CONFIGURE_DEPENDS open/*.txt)
+foreach(scene ${open_scenes})
+  get_filename_component(name ${scene} NAME_WE)
+  add_test(NAME launch.OpenScene.${name} COMMAND launcher-schedules ${scene})
+  set_tests_properties(launch.OpenScene.${name} PROPERTIES
+                       PASS_REGULAR_EXPRESSION "FAILED: a host that was away never heard of the end")
+endforeach()

@@ -160,7 +160,11 @@ class Resume::Launcher : private PlaceActions {
         command_.machine_, layout_.self, attempt.value(), seats, !gossip_.came_back()});
   }
 
-  void seat_mpi_ranks(const Holders::Moves& seats) override { process_->seats = seats; }
+  // An MPI attempt has begun by now, though --prepare holds its ranks back.
+  void seat_mpi_ranks(const Holders::Moves& seats) override {
+    site_.promises.note_start(gossip_.offer().value().attempt, gossip_.began());
+    process_->seats = seats;
+  }
   void prepare() override { prepared_at_ = world_.now() + world_.scene.prepare.value(); }
 
   void start_ranks() override {
