@@ -25,6 +25,13 @@ None. The manual now says to wait for or drop every request first. These were we
 No other choice of the failing call ends that. Once some ranks hold a failed request and the others none, each round begins with the same sum. If it fails, nothing has changed.
 If it succeeds, it does so on all. The former then take their old failure, and the latter start a save that can only fail, with no call in between. So the two kinds never become one.
 
+A second look weighed two more, and built neither:
+
+| option | verdict |
+| --- | --- |
+| The restore takes the request's place, so the late wait gives the restore's success, with `saved()` false | The job would live. But a program that then removes its older inputs would trust a checkpoint that does not exist, so a loud failure would become a silent one. |
+| End the newcomers whose call meets such a restore | The two kinds do become one, since a new process holds no request. It costs a spare, and a majority if most survivors had waited in time. |
+
 ## Test
 
 `jobs.ALateWaitForASave.does_not_lose_the_job`, a known issue.

@@ -20,6 +20,7 @@ At first `start()` waited for the barrier without limit. An independent check hu
 
 **Not mended.** Calls that another thread makes, and calls on a communicator with ranks outside the batch.
 A worker's call inside a batch looks just like that of a thread which has nothing to do with the batch, and whose peer is only slow. To refuse it would put such threads a call apart.
-Only the program can say which it is, by a call that would have to be added to all four languages. That was not built.
+Only the program can say which it is, by a call that would have to be added to all four languages. That is the claim, which was built later.
+To fail an unclaimed call that is open when the batch fails does not help either. Its number then fails for the ranks that skipped it, in their next try of the batch, which fails that try in turn, for ever.
 
 **Test.** `engine.InnerCalls.*`, `jobs.TheManualsLoops*` and `jobs.AModelOutlivesADeath.with_a_rows_sum_inside_a_batch`.

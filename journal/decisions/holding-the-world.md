@@ -22,7 +22,7 @@ It first ran on a library that could not replay, and 129 of 300 schedules went b
 
 Three complaints were the tester's own errors. A replay chooses keepers anew, which the tester could not see. A node that wakes once all its neighbours have been restarted and have ended
 waits for `isolation-timeout`, which was longer than the simulator's patience. And two real jobs never ended under endless faults, 0.7 s apart. I guessed that the first kept losing its state, but it kept falling back to its disk,
-whose writes each death gives up. The second did lose its state, 32 times. Both went on making calls. Their faults now end after 25.
+whose writes each death gives up. The second did lose its state, 32 times. Both went on making calls. Their faults then ended after 25, a limit that has since been taken out again.
 
 ## 10,000 schedules
 
