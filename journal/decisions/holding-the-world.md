@@ -24,6 +24,14 @@ Three complaints were the tester's own errors. A replay chooses keepers anew, wh
 waits for `isolation-timeout`, which was longer than the simulator's patience. And two real jobs never ended under endless faults, 0.7 s apart. I guessed that the first kept losing its state, but it kept falling back to its disk,
 whose writes each death gives up. The second did lose its state, 32 times. Both went on making calls. Their faults then ended after 25, a limit that has since been taken out again.
 
+## A stricter tester
+
+The tester had learnt keepers from digests on the wire, and so knew none just after a save or a replay. Any two deaths then excused going back. It now reads them from the nodes' status.
+Two of the next 2,500 schedules failed:
+
+- **A bug.** An old keeper dropped a rank's digests as soon as the new one had them. That was a newcomer, whose digests count only once it has its image. So a second death just then sent all back. Keepers now drop none before the next base.
+- The tester's error. A replay leaves an image with its old keeper if that is still a safe place, so any keeper since the base may have it.
+
 ## 10,000 schedules
 
 15,844 deaths and 9,019 moves were replayed, and 11,006 and 2,075 went back. The schedules aim at what cannot be replayed: 4,560 of the 11,355 goings back were before a timestep of their era had saved.

@@ -57,7 +57,7 @@ ReplayRecord::ReplayRecord(ImageMemory& memory, const SaveTiming& bounds)
 
 void ReplayRecord::begin(Sequence base, Rank self, const std::vector<Rank>& kept) {
   adopt({{.sequence = base, .begins_timestep = true}}, self, {});
-  for (const Rank rank : kept) digests_[rank];
+  become_keeper_of(kept);
   timesteps_ = 1;
 }
 
@@ -220,10 +220,8 @@ const Digests* ReplayRecord::digests_of(Rank rank) const {
                                                                             : nullptr;
 }
 
-void ReplayRecord::keep_digests_only_of(const std::vector<Rank>& kept) {
-  std::erase_if(digests_, [&](const auto& entry) {
-    return entry.first != self_ && !std::ranges::binary_search(kept, entry.first);
-  });
+// It drops none. A new keeper may be a newcomer, whose digests count only once it has its image.
+void ReplayRecord::become_keeper_of(const std::vector<Rank>& kept) {
   for (const Rank rank : kept) digests_[rank];
 }
 

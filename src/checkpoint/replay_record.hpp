@@ -97,7 +97,7 @@ class ReplayRecord {
   // Null unless it has all of them.
   const Digests* digests_of(Rank rank) const;
   void keep_digests(Rank rank, Digests digests) { digests_[rank] = std::move(digests); }
-  void keep_digests_only_of(const std::vector<Rank>& kept);
+  void become_keeper_of(const std::vector<Rank>& kept);
 
  private:
   struct Room {

@@ -170,7 +170,7 @@ StepSequence ReplaySteps::trade_records() {
   const engine::DigestKeepers keepers = images_.digest_keepers();
   session_.under_lock([&] {
     take_records(received, coming);
-    replay_.record.keep_digests_only_of(keepers.kept);
+    replay_.record.become_keeper_of(keepers.kept);
   });
   session_.tell_keepers(keepers);
   check_what_was_heard();

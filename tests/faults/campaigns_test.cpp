@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "real_trial.hpp"
+#include "replay_trial.hpp"
 #include "schedule.hpp"
 
 namespace gridcast::faults {
@@ -60,7 +61,16 @@ TEST_P(ReplaySchedules, GoBackOnlyForACauseAndKeepEveryPromise) {
 // one decision ends a move's replay and the era.
 TEST(ReplaySchedulesThatFailed, KeepEveryPromise) {
   for (const std::uint64_t place : {5502, 7824, 2754, 5383, 6249})
-    EXPECT_THAT(run_schedule(kFirstReplaySchedule + place).complaints, IsEmpty()) << place;
+    EXPECT_THAT(run_replays(kFirstReplaySchedule + place, nullptr, /*has_messages=*/false,
+                            /*may_batch=*/false)
+                    .complaints,
+                IsEmpty())
+        << place;
+}
+
+// A rank dies in another's replay, just after its digests have gone to that newcomer.
+TEST(ReplaySchedulesThatFailed, LoseNoDigestsBetweenTwoKeepers) {
+  EXPECT_THAT(run_schedule(kFirstReplaySchedule + 296).complaints, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Share, ReplaySchedules, testing::Range<std::uint64_t>(0, 6));

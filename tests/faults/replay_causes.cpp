@@ -95,7 +95,6 @@ void ReplayCauses::on_freed(Epoch epoch) {
     return true;
   });
   if (mended > 1) ++verdict_.tally["replays.of_several_deaths"];
-  if (losses_.empty() && mended > 0) keepers_.clear();
 }
 
 void ReplayCauses::on_going_back(Sequence era, Epoch epoch) {
@@ -119,9 +118,9 @@ void ReplayCauses::on_going_back(Sequence era, Epoch epoch) {
   beginnings_.clear();
 }
 
-void ReplayCauses::note_keepers(NodeId node, const std::vector<Rank>& keepers) {
+void ReplayCauses::note_keepers(NodeId node, const std::vector<Rank>& keepers, Time now) {
   if (!home_held_by_.contains(node)) return;
-  for (const Rank keeper : keepers) keepers_[home_held_by_.at(node)].insert(first_.home(keeper));
+  for (const Rank keeper : keepers) keepers_[home_held_by_.at(node)][first_.home(keeper)] = now;
 }
 
 void ReplayCauses::on_beginning(int step, Time now) {
@@ -132,7 +131,9 @@ void ReplayCauses::on_begun(int step, const Outcome& outcome) {
   if (!outcome.saved() || era_of(outcome.sequence()) != era_ || !beginnings_.contains(step)) return;
   if (base_ && base_->step >= step) return;
   base_ = {step, outcome.sequence(), beginnings_.at(step)};
-  if (losses_.empty()) keepers_.clear();
+  for (auto& [home, keepers] : keepers_)
+    std::erase_if(keepers, [this](const auto& seen) { return seen.second < base_->began; });
+  std::erase_if(keepers_, [](const auto& of_home) { return of_home.second.empty(); });
 }
 
 // A replay's restore comes when the era has had its own.
@@ -247,7 +248,7 @@ std::vector<NodeId> ReplayCauses::keepers_of_the_lost() const {
   std::vector<NodeId> nodes;
   for (const NodeId home : lost_homes()) {
     if (!keepers_.contains(home)) continue;
-    if (const auto node = holder_of(*keepers_.at(home).begin())) nodes.push_back(*node);
+    if (const auto node = holder_of(keepers_.at(home).begin()->first)) nodes.push_back(*node);
   }
   return nodes;
 }

@@ -22,7 +22,7 @@ class ReplayCauses {
   // The node is dead, or will be left out.
   void on_struck(NodeId node);
   void on_event(NodeId node, const Event& event, Time now);
-  void note_keepers(NodeId node, const std::vector<Rank>& keepers);
+  void note_keepers(NodeId node, const std::vector<Rank>& keepers, Time now);
   void on_beginning(int step, Time now);
   void on_begun(int step, const Outcome& outcome);
   void on_restored(const Outcome& outcome);
@@ -71,9 +71,11 @@ class ReplayCauses {
 
   std::map<NodeId, NodeId> home_held_by_;
   std::map<NodeId, Time> idle_since_;
-  std::vector<Loss> losses_;                    // That no replay or restore has mended.
-  std::vector<Loss> in_open_call_;              // Those of replays since the world's last commit.
-  std::map<NodeId, std::set<NodeId>> keepers_;  // By home, since the last loss was mended.
+  std::vector<Loss> losses_;        // That no replay or restore has mended.
+  std::vector<Loss> in_open_call_;  // Those of replays since the world's last commit.
+  // By home, with when each was last seen. An image may stay with any that it has had since the
+  // base.
+  std::map<NodeId, std::map<NodeId, Time>> keepers_;
   std::map<std::pair<Sequence, std::uint32_t>, Epoch> replays_;  // By era and number.
   Sequence era_ = 0;
   bool is_restored_ = false;

@@ -134,7 +134,7 @@ bool ReplaySaboteur::strike(NodeId node, bool is_in_event) {
   const auto status = simulation_.status(node);
   if (!status || !status->member || away_.contains(node) || !can_spare(node, cut_)) return false;
   away_.insert(node);
-  causes_.note_keepers(node, status->replay.keepers);
+  causes_.note_keepers(node, status->replay.keepers, simulation_.now());
   causes_.on_struck(node);
   const std::size_t way = random_.below(10);
   if (way == 0) {

@@ -25,7 +25,8 @@ TimestepCall draw_call(sim::Random& random, std::span<const Collective> kinds, i
 
 }  // namespace
 
-ReplayScript::ReplayScript(std::uint64_t seed, int ranks, std::optional<int> length) {
+ReplayScript::ReplayScript(std::uint64_t seed, int ranks, std::optional<int> length,
+                           bool may_batch) {
   sim::Random random(sim::scramble(seed, 1));
   // The earlier kinds need no sender's record, so they let more deaths at once be replayed.
   constexpr std::array kKinds = {allreduce, broadcast,      allgather, barrier,
@@ -57,7 +58,7 @@ ReplayScript::ReplayScript(std::uint64_t seed, int ranks, std::optional<int> len
   // Ranks get apart in a batch's halos and broadcasts, and so do longer batches.
   const std::size_t in_batches = random.pick(std::array{0, 0, 50, 100, 100});
   for (DrawnTimestep& timestep : timesteps) {
-    if (!random.percent(in_batches)) continue;
+    if (!may_batch || !random.percent(in_batches)) continue;
     timestep.batched_from = random.percent(80) ? 0 : random.below(timestep.calls.size() + 1);
     for (int left = random.between(0, 6); left > 0; --left)
       timestep.calls.push_back(is_monotonous ? only_call : draw_call(random, kinds, ranks));

@@ -39,7 +39,8 @@ struct DrawnTimestep {
 
 struct ReplayScript {
   // With no `length`, it draws a short one.
-  ReplayScript(std::uint64_t seed, int ranks, std::optional<int> length = {});
+  ReplayScript(std::uint64_t seed, int ranks, std::optional<int> length = {},
+               bool may_batch = true);
 
   void add_messages(std::uint64_t seed);  // To some timesteps, or to all.
 

@@ -41,10 +41,11 @@ sim::Setup draw_setup(std::uint64_t seed) {
 
 class ReplayTrial {
  public:
-  ReplayTrial(std::uint64_t seed, bool has_faults, bool has_messages, std::ostream* story)
+  ReplayTrial(std::uint64_t seed, bool has_faults, bool has_messages, bool may_batch,
+              std::ostream* story)
       : story_(story),
         setup_(watched(draw_setup(seed))),
-        script_(seed, setup_.ranks().size()),
+        script_(seed, setup_.ranks().size(), std::nullopt, may_batch),
         causes_(script_, setup_.ranks(), setup_.record_bytes == kShortRecord, verdict_),
         simulation_(setup_, [this](sim::Process& process) { play(process); }) {
     if (has_messages) script_.add_messages(seed);
@@ -131,7 +132,7 @@ class ReplayTrial {
     if (event.kind == EventKind::hung_rank) complain("a rank was taken to have hung");
     const bool may_end = event.kind == EventKind::frozen || event.kind == EventKind::moved;
     if (const auto status = may_end ? simulation_.status(node) : std::nullopt)
-      causes_.note_keepers(node, status->replay.keepers);
+      causes_.note_keepers(node, status->replay.keepers, simulation_.now());
     causes_.on_event(node, event, simulation_.now());
     if (saboteur_) saboteur_->on_event(node, event);
   }
@@ -165,14 +166,14 @@ class ReplayTrial {
 
 }  // namespace
 
-Verdict run_replays(std::uint64_t seed, std::ostream* story, bool has_messages) {
-  ReplayTrial undisturbed(seed, false, has_messages, nullptr);
+Verdict run_replays(std::uint64_t seed, std::ostream* story, bool has_messages, bool may_batch) {
+  ReplayTrial undisturbed(seed, false, has_messages, may_batch, nullptr);
   if (Verdict verdict = undisturbed.run(); !verdict.complaints.empty()) {
-    if (story != nullptr) ReplayTrial(seed, false, has_messages, story).run();
+    if (story != nullptr) ReplayTrial(seed, false, has_messages, may_batch, story).run();
     verdict.complaints.front().insert(0, "without faults: ");
     return verdict;
   }
-  ReplayTrial disturbed(seed, true, has_messages, story);
+  ReplayTrial disturbed(seed, true, has_messages, may_batch, story);
   Verdict verdict = disturbed.run();
   if (verdict.complaints.empty() && disturbed.results() != undisturbed.results())
     verdict.complaints.emplace_back("the results differ from those of a run without faults");

@@ -7,6 +7,7 @@
 
 namespace gridcast::faults {
 
-Verdict run_replays(std::uint64_t seed, std::ostream* story, bool has_messages = false);
+Verdict run_replays(std::uint64_t seed, std::ostream* story, bool has_messages = false,
+                    bool may_batch = true);
 
 }  // namespace gridcast::faults
