@@ -82,8 +82,9 @@ Call CheckpointSteps::exchange(std::span<const std::byte> input,
 
 std::vector<PeerCount> CheckpointSteps::copies_to_keep(const std::vector<std::size_t>& sizes) {
   std::vector<PeerCount> copies;
+  const std::vector<Rank>& partner_of = partners();
   for (Rank rank = 0; rank < ranks_; ++rank) {
-    if (partners()[rank] == self_) copies.push_back({rank, sizes[rank]});
+    if (partner_of[rank] == self_) copies.push_back({rank, sizes[rank]});
   }
   return copies;
 }

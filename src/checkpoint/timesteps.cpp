@@ -236,9 +236,10 @@ std::optional<Outcome> CheckpointSteps::begin_timestep_again() {
 }
 
 engine::DigestKeepers CheckpointSteps::digest_keepers() {
-  engine::DigestKeepers keepers{partners()[self_]};
+  const std::vector<Rank>& partner_of = partners();
+  engine::DigestKeepers keepers{partner_of[self_]};
   for (Rank rank = 0; rank < ranks_; ++rank) {
-    if (partners()[rank] == self_) keepers.kept.push_back(rank);
+    if (partner_of[rank] == self_) keepers.kept.push_back(rank);
   }
   return keepers;
 }

@@ -32,6 +32,7 @@ void note_failed_batch(CommStatus& status, OutcomeData& report, const engine::Fi
 
 std::vector<Rank> absent_from(const OutcomeData& success) {
   std::vector<Rank> absent;
+  if (std::ssize(*success.members) == success.identity->size) return absent;
   for (Rank rank = 0; rank < success.identity->size; ++rank) {
     if (!std::ranges::binary_search(*success.members, rank)) absent.push_back(rank);
   }

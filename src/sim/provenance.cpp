@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "base/invariant.hpp"
-#include "sim/random.hpp"
 
 namespace gridcast::sim {
 namespace {
@@ -161,8 +160,6 @@ class Provenance::Buffer {
   std::vector<Placed> put_off_;
   Address end_;
 };
-
-std::uint64_t mark(std::uint64_t name) { return scramble(name) | 1U; }
 
 Provenance::Provenance()
     : arena_(static_cast<std::byte*>(mmap(nullptr, kArenaBytes, PROT_NONE,

@@ -6,6 +6,7 @@
 
 #include "checkpoint/image_memory.hpp"
 #include "engine/memory.hpp"
+#include "sim/random.hpp"
 
 namespace gridcast::sim {
 
@@ -31,7 +32,7 @@ struct Run {
 using Runs = boost::container::small_vector<Run, 1>;
 
 // What an input that the caller knows by `name` adds to Run::inputs.
-std::uint64_t mark(std::uint64_t name);
+constexpr std::uint64_t mark(std::uint64_t name) { return scramble(name) | 1U; }
 
 // Buffers from anywhere but reserve() hold real bytes, as in LocalMemory. One call's buffers must
 // be of one kind, and reserved ones must not overlap, since the engine cannot copy them.

@@ -19,8 +19,8 @@ constexpr std::size_t kLeastColdNodes = 200;
 
 bool can_use_threads(const Setup& setup) {
   return setup.threads > 1 && setup.speed.latency > Duration{} && setup.jitter == Duration{} &&
-         setup.planning_step == Duration{} && !setup.tamper && !setup.casting_votes &&
-         !setup.measured_rate;
+         setup.planning_step == Duration{} && setup.noise.stolen_share == 0 && !setup.tamper &&
+         !setup.casting_votes && !setup.measured_rate;
 }
 
 std::string describe(const engine::Status& status) {
@@ -130,7 +130,7 @@ std::optional<std::string> Simulation::run() {
     steps_at_once = next == now() ? steps_at_once + 1 : 0;
     if (steps_at_once > kMostStepsAtOnce + 1000 * world_->nodes.size())
       return world_->describe_hang("spinning");
-    if (!context.working_sets.empty()) keep_heap_in_huge_pages();
+    if (!context.working_sets.empty()) keep_heap_in_huge_pages(context.setup.threads);
     if (world_->use_threads(limit)) continue;
     if (const std::optional<NodeId> node = context.clock.step()) world_->wake(*node);
     if (context.clock.is_spoilt()) throw RanAhead();
@@ -181,6 +181,8 @@ void Simulation::pause(NodeId node, Duration duration) {
   if (!sleeper || sleeper->killed()) return;
   Clock& clock = world_->context.clock;
   clock.hold(node, std::max(clock.held_until(node), now() + duration));
+  // What it passes on when it wakes is overdue, so no threads may be at work then.
+  if (world_->threads) after(duration, [&clock] { clock.expect_unrest({}); });
 }
 
 void Simulation::cut(Link link, bool one_way) {

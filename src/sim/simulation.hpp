@@ -57,7 +57,7 @@ struct Setup {
 
   // That wake nodes, with the same outcome as one (see parallel_wakes.hpp). With several, faults
   // must come from after(), observers may only take note, `watch` runs on the sender's thread, and
-  // run() may throw RanAhead. Jitter, delay, noisy paths, real links, damaged packets, charges for
+  // run() may throw RanAhead. Jitter, delay, noise, real links, damaged packets, charges for
   // planning and `tamper` all need one thread, and then get it.
   std::size_t threads = 1;
 
