@@ -84,6 +84,11 @@ On Zen 5, three runs of each in turn unless said, as medians. These cores' speed
 On 8x8 kernel links of 100 Mbit/s, with the global boundary field in every step and on a machine with a load of about 100, six timesteps took 2.48 to 5.73 s, and tuned Open MPI's 5.71 to 7.93.
 The medians' ratio is **0.63, where the aim is 0.55**. On four cores alone, before the mend for token buckets, it was 8.3 s against 5.6. The run on an idle machine failed, since my time limit had left its grid up.
 
+A second try, at a load of 45 to 140, missed it again. In one round, five timesteps took 2.32, 2.33, 3.94, 5.06 and 7.59 s against 5.61 to 6.61, which is 0.62 by the medians. In another, both took 8 s, which is about 1.
+The two best are 0.41 of Open MPI's best. The slow ones had no new map and no link down, and most had a scatter that was still coded, so I take them for a lack of CPU: the run needs about five cores, half of them in the kernel. No run had those to itself.
+
+A save of open sea took 1.76 s against 2.05 simulated on 16x17, and 1.77 against 2.06 on twelve real processes, in each of three runs in turn. Both are 0.86.
+
 **Not measured:** a save on 1,024 processes, and 10 and 25 Gbit/s, where the coder is never called. No run here was quiet enough to show a loss of 2%.
 
 ## Under faults
