@@ -12,7 +12,8 @@ class ProvidedRank {
   virtual Communicator& world() = 0;
   // A host polls for its messages in MPI_Wait just as in MPI_Test, and only the first may sleep.
   // `waits` tells whether the calling thread is in a call that blocks. Until then none sleeps.
-  virtual void sleep_while(bool (*waits)()) = 0;
+  // `has_threads` is for MPI_THREAD_MULTIPLE.
+  virtual void sleep_while(bool (*waits)(), bool has_threads) = 0;
   // The program has made its last call. Returns once all ranks have, and meanwhile calls `poll`.
   virtual void finish(void (*poll)()) = 0;
   // As when a message has failed so. It does not return.

@@ -16,7 +16,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A sleep ends with a message, but the host may be waiting for something else, such as a file.
+// A sleep ends with a message. It begins short if the host may be waiting for something else, such
+// as a file or another thread. Waking in vain cost MITgcm a fifth of its CPU time on a busy
+// machine.
 constexpr std::chrono::nanoseconds kShortestSleep = 100us;
 constexpr std::chrono::nanoseconds kLongestSleep = 2ms;
 constexpr std::chrono::nanoseconds kWaitBeforeRelease = 1ms;  // See transfers.hpp.
@@ -50,7 +52,7 @@ HostEndpoint::HostEndpoint(Communicator world)
 ssize_t HostEndpoint::send(const Posting& posting) {
   const std::lock_guard lock(mutex_);
   const ssize_t result = transfers_.send(posting);
-  is_busy_ = is_busy_ || result == 0;
+  if (result == 0) note_start();
   return result;
 }
 
@@ -58,7 +60,7 @@ ssize_t HostEndpoint::receive(const Posting& posting) {
   if ((posting.flags & FI_DISCARD) != 0) return -FI_EOPNOTSUPP;
   std::unique_lock lock(mutex_);
   if ((posting.flags & FI_PEEK) == 0) {
-    is_busy_ = true;
+    note_start();
     return transfers_.receive(posting);
   }
   // A host that probes in a loop finds an answer in each read(), which therefore moves nothing.
@@ -88,6 +90,11 @@ ssize_t HostEndpoint::read_accesses(fi_cq_entry* out, std::size_t most) {
   RemoteMemory& remote = remote_.value();
   if (remote.completions().empty() && !remote.is_idle()) advance(lock, /*may_sleep=*/false);
   return remote.completions().read(out, most);
+}
+
+void HostEndpoint::note_start() {
+  is_busy_ = true;
+  turns_of_host_ = std::min(turns_of_host_, 1);
 }
 
 bool HostEndpoint::has_completions() {
@@ -136,8 +143,11 @@ void HostEndpoint::advance(std::unique_lock<std::mutex>& lock, bool may_sleep) {
     idle = now - *idle_since_;
   }
   if (idle >= kWaitBeforeRelease) transfers_.release_short_sends();
-  if (may_sleep && !has_completions())
-    return void(take_news(lock, std::clamp(idle / 4, kShortestSleep, kLongestSleep)));
+  if (may_sleep && !has_completions()) {
+    const bool awaits_only_messages = !has_threads_ && !transfers_.is_idle();
+    const auto shortest = awaits_only_messages ? kLongestSleep : kShortestSleep;
+    return void(take_news(lock, std::clamp(idle / 4, shortest, kLongestSleep)));
+  }
   while (take_news(lock, 0ns) && !has_completions()) {
   }
   // The node's own thread may be waiting for this core.
@@ -147,10 +157,12 @@ void HostEndpoint::advance(std::unique_lock<std::mutex>& lock, bool may_sleep) {
 ssize_t HostEndpoint::read(fi_cq_tagged_entry* out, std::size_t most) {
   std::unique_lock lock(mutex_);
   Completions& completions = transfers_.completions();
-  // Open MPI 4 reads until there is no more, and only then sees that its wait is over.
+  // Open MPI 4 reads until there is no more, and only then sees that its wait is over. A
+  // nonblocking collective needs a further turn for each step that has no message.
+  constexpr int kTurnsAfterCompletion = 4;
   const bool waits = host_waits();
-  if (completions.empty() && !(waits && has_just_read_)) advance(lock, waits);
-  has_just_read_ = !completions.empty();
+  if (completions.empty() && (!waits || turns_of_host_ == 0)) advance(lock, waits);
+  turns_of_host_ = completions.empty() ? std::max(turns_of_host_ - 1, 0) : kTurnsAfterCompletion;
   return completions.read(out, most);
 }
 

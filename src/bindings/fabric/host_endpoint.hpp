@@ -22,7 +22,10 @@ class HostEndpoint final : public ProvidedRank {
   void die_at_exit();
 
   Communicator& world() override { return world_; }
-  void sleep_while(bool (*waits)()) override { host_waits_ = waits; }
+  void sleep_while(bool (*waits)(), bool has_threads) override {
+    has_threads_ = has_threads;
+    host_waits_ = waits;
+  }
   void finish(void (*poll)()) override;
   void end_attempt(const Outcome& failure) override { ofi::end_attempt(failure); }
 
@@ -46,6 +49,7 @@ class HostEndpoint final : public ProvidedRank {
 
   explicit HostEndpoint(Communicator world);
   bool host_waits() const;
+  void note_start();
   bool has_completions();
   bool is_idle();
   void advance(std::unique_lock<std::mutex>& lock, bool may_sleep);
@@ -55,6 +59,7 @@ class HostEndpoint final : public ProvidedRank {
   Communicator world_;
   Communicator untagged_;
   std::atomic<bool (*)()> host_waits_ = nullptr;
+  std::atomic<bool> has_threads_ = false;
   bool has_finished_ = false;
   std::optional<Request> never_matched_;
 
@@ -63,7 +68,7 @@ class HostEndpoint final : public ProvidedRank {
   std::optional<RemoteMemory> remote_;
   std::vector<void*> labels_;  // Only to keep its memory.
   bool is_busy_ = false;       // Something has begun or ended since the last read.
-  bool has_just_read_ = false;
+  int turns_of_host_ = 0;      // So many reads return at once before the next that sleeps.
   std::optional<Clock::time_point> idle_since_;
 };
 

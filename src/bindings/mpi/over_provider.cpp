@@ -31,7 +31,11 @@ void find_provider() {
     the_rank = reinterpret_cast<decltype(&gridcast_provided_rank)>(
         ::dlsym(library, "gridcast_provided_rank"))();
   }
-  if (the_rank != nullptr) return the_rank->sleep_while(BlockingCall::is_open);
+  if (the_rank != nullptr) {
+    int level = 0;
+    PMPI_Query_thread(&level);
+    return the_rank->sleep_while(BlockingCall::is_open, level == MPI_THREAD_MULTIPLE);
+  }
   if (std::getenv("GRIDCAST_MPI") == nullptr) return;
   throw JoinError(
       "this MPI does not use Gridcast's libfabric provider, so its messages would go round the "
