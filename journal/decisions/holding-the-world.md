@@ -27,9 +27,9 @@ whose writes each death gives up. The second did lose its state, 32 times. Both 
 ## A stricter tester
 
 The tester had learnt keepers from digests on the wire, and so knew none just after a save or a replay. Any two deaths then excused going back. It now reads them from the nodes' status.
-Two of the next 2,500 schedules failed:
+Three of the next 2,300 schedules failed:
 
-- **A bug.** An old keeper dropped a rank's digests as soon as the new one had them. That was a newcomer, whose digests count only once it has its image. So a second death just then sent all back. Keepers now drop none before the next base.
+- **A bug**, in two. An old keeper dropped a rank's digests as soon as the new one had them. That was a newcomer, whose digests count only once it has its image. So a second death just then sent all back. Keepers now drop none before the next base.
 - The tester's error. A replay leaves an image with its old keeper if that is still a safe place, so any keeper since the base may have it.
 
 ## 10,000 schedules

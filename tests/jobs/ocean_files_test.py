@@ -39,8 +39,8 @@ class OceanFiles(JobTest):
 
     def test_a_kill_between_the_last_checkpoint_and_the_last_picture_loses_no_result(self):
         calm = self.assertEnds(self.sail("calm", 50))
-        # A step has two commits, and so has the save before each but the first, and the last. Five others precede those.
-        rough = self.assertEnds(self.sail("rough", 50, strike=f"kill:prepared:{5 + 50 * 2 + 50 * 2 + 1}",
+        # A step has two commits, and so has the save before each but the first, and the last. Six others precede those.
+        rough = self.assertEnds(self.sail("rough", 50, strike=f"kill:prepared:{6 + 50 * 2 + 50 * 2 + 1}",
                                           variables={"GRIDCAST_CHECKPOINTS": "memory", "GRIDCAST_SAVE_EVERY": "1"}))
         if "starting from step 50" not in rough:
             raise CannotRun(f"the kill did not strike there:\n{rough}")
