@@ -205,9 +205,12 @@ void JobConfig::open_local_socket() {
 }
 
 std::string JobConfig::local_name(NodeId node) const {
-  return local_name_of(fmt::format("local {} {} {} {}", settings.job_name, settings.stage,
-                                   index(node), os::clock_name()),
-                       key);
+  // If only a second process calls there, a standby on a frozen node's machine needs another name.
+  const bool is_for_one_launcher = settings.ranks_per_node == 1 && !settings.shares_memory();
+  return local_name_of(
+      fmt::format("local {} {} {} {} {}", settings.job_name, settings.stage, index(node),
+                  os::clock_name(), is_for_one_launcher ? settings.mailbox.string() : ""),
+      key);
 }
 
 AgreedSettings JobConfig::terms() const {
