@@ -115,7 +115,7 @@ TEST(Strangers, CannotBlockARestartByTakingItsSocketsName) {
   std::vector<os::Descriptor> squatters;
   for (int restarts = 0; restarts < 2; ++restarts) {
     const std::set<std::string> names = job.ranks.at(2).socket_names();
-    ASSERT_EQ(names.size(), 1);
+    ASSERT_EQ(names.size(), 2);  // For its ranks, and for `status`.
     job.ranks.erase(2);
     job.ranks.erase(3);
     for (const std::string& name : names) squatters.push_back(squat(name));

@@ -463,8 +463,9 @@ void before_a_replay(Communicator& world) {
     Outcome outcome;
     for (; outcome && step < 12; ++step) {
       outcome = world.begin_timestep(state(), gridcast::replayable);
-      if (outcome && step % 11 == 0 && world.rank() == last) send(world, 2, step, 0);
-      if (outcome && step % 11 == 0 && world.rank() == 0) receive(world, 2, step, last);
+      const bool trades = outcome && (step == 0 || step == 5 || step == 11);
+      if (trades && world.rank() == last) send(world, 2, step, 0);
+      if (trades && world.rank() == 0) receive(world, 2, step, last);
       if (outcome) outcome = world.barrier();
       if (step == 6 && world.rank() == last && !world.rejoined()) std::raise(SIGKILL);
     }
