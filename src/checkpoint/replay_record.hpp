@@ -22,7 +22,7 @@
 
 namespace gridcast::checkpoint {
 
-// The same on all ranks.
+// The same on all ranks, but for the algorithm: a call that was redone may have had two.
 struct CallInRecord {
   Sequence sequence = 0;
   std::uint64_t fingerprint = 0;

@@ -74,23 +74,24 @@ StepSequence ReplaySteps::tally() {
 }
 
 std::vector<std::uint64_t> ReplaySteps::own_tally() {
-  std::vector<std::uint64_t> own(first_row + (1 + newcomers_.size()) * ranks_);
+  std::vector<std::uint64_t> own(word_of(first_newcomer + newcomers_.size(), 0));
   if (std::ranges::binary_search(newcomers_, self_)) return own;
   const engine::Moment moment = session_.moment();
   session_.under_lock([&] {
     const ReplayRecord& record = replay_.record;
     calls_ = base::encode(record.calls());
-    own[bytes_of_calls] = calls_.size();
+    own[word_of(bytes_of_calls, self_)] = calls_.size();
     own[digests] = record.count_digests();
     own[is_saving] = replay_.is_saving ? 1 : 0;
     own[last_save] = moment.save;
     own[last_restore] = moment.restore;
     own[takeovers] = static_cast<std::uint64_t>(replay_.takeovers);
     for (Rank rank = 0; std::cmp_less(rank, ranks_); ++rank) {
-      if (rank != self_ && record.digests_of(rank) != nullptr) own[first_row + rank] = self_ + 1;
+      if (rank != self_ && record.digests_of(rank) != nullptr)
+        own[word_of(its_keeper, rank)] = self_ + 1;
     }
-    for (std::size_t row = 1; const Rank newcomer : newcomers_) {
-      std::uint64_t& bytes = own[first_row + row++ * ranks_ + self_];
+    for (std::size_t row = first_newcomer; const Rank newcomer : newcomers_) {
+      std::uint64_t& bytes = own[word_of(row++, self_)];
       for (const auto block : blocks_for(newcomer)) bytes += block.size();
     }
     if (replay_.is_behind()) return;
@@ -107,16 +108,16 @@ std::vector<ReplaySteps::Message> ReplaySteps::messages() {
     if (message.size > 0 && (message.from == self_ || message.to == self_)) list.push_back(message);
   };
   const std::size_t bytes_of_digests = tally_[digests] * sizeof(std::uint64_t);
-  for (std::size_t row = 1; const Rank newcomer : newcomers_) {
+  for (std::size_t row = first_newcomer; const Rank newcomer : newcomers_) {
     const Rank keeper = keeper_of(newcomer);
     if (keeper < 0)
       throw std::runtime_error(
           fmt::format("the digests of rank {} died with their keeper", newcomer));
-    add({Message::Kind::calls, keeper, newcomer, 0, tally_[bytes_of_calls]});
+    add({Message::Kind::calls, keeper, newcomer, 0, tally_[word_of(bytes_of_calls, keeper)]});
     add({Message::Kind::digests, keeper, newcomer, newcomer, bytes_of_digests});
     add({Message::Kind::results, static_cast<Rank>(tally_[giver_of_results]), newcomer, 0,
          tally_[bytes_of_results]});
-    const std::span sizes = std::span(tally_).subspan(first_row + row++ * ranks_, ranks_);
+    const std::span sizes = std::span(tally_).subspan(word_of(row++, 0), ranks_);
     for (Rank from = 0; const std::size_t size : sizes)
       add({Message::Kind::blocks, from++, newcomer, 0, size});
   }

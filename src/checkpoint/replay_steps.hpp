@@ -13,10 +13,10 @@ class ReplaySteps {
 
  private:
   // The tally is the maximum of each word over all ranks. It has these, and then rows with a word
-  // for each rank. The first row has 1 + the rank that keeps its digests. Each newcomer has a
-  // further row, with the bytes of the blocks that the rank has sent it.
+  // for each rank. The first row has 1 + the rank that keeps its digests, and the second the bytes
+  // of its record's calls. Each newcomer has a further row, with the bytes of the blocks that the
+  // rank has sent it.
   enum Word : std::uint8_t {
-    bytes_of_calls,
     digests,
     is_saving,
     last_save,
@@ -26,6 +26,7 @@ class ReplaySteps {
     giver_of_results,
     first_row
   };
+  enum Row : std::uint8_t { its_keeper, bytes_of_calls, first_newcomer };
   // One of the `records` step. Those between two ranks go in the order of messages().
   struct Message {
     enum class Kind : std::uint8_t { calls, blocks, results, digests };
@@ -41,7 +42,10 @@ class ReplaySteps {
 
   StepSequence tally();
   std::vector<std::uint64_t> own_tally();
-  Rank keeper_of(Rank rank) const { return static_cast<Rank>(tally_[first_row + rank]) - 1; }
+  std::size_t word_of(std::size_t row, Rank rank) const { return first_row + row * ranks_ + rank; }
+  Rank keeper_of(Rank rank) const {
+    return static_cast<Rank>(tally_[word_of(its_keeper, rank)]) - 1;
+  }
   StepSequence trade_records();
   std::vector<Message> messages();
   std::vector<std::span<const std::byte>> blocks_for(Rank rank) const;

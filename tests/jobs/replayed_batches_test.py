@@ -42,6 +42,9 @@ class ADeathInABatchIsReplayed(replay_test.ReplayTest):
     def test_and_so_is_that_of_its_newcomer_while_survivors_redo_their_calls(self) -> None:
         self.assertReplayed(self.play("batches", "4@4.17", "+4@4.15"), {4: [3, 3]})
 
+    def test_and_so_is_the_next_though_a_call_was_redone_by_another_algorithm(self) -> None:
+        self.assertReplayed(self.play("batches", "middling_broadcast", "4@3.19", "0@5.1"), {4: [3], 0: [3]})
+
 
 class AllGoBackFromABatch(replay_test.ReplayTest):
     def test_if_a_newcomers_halo_differs_before_a_fence(self) -> None:

@@ -199,6 +199,11 @@ class Model {
     shared_results();
     blocks();
     solver();
+    if (has("middling_broadcast")) {  // Its best algorithm depends on where the ranks are.
+      call(400, std::nullopt, [](Words& in, Words& out) {
+        return Communicator::typed(Collective::broadcast, in, out, 3);
+      });
+    }
     if (outcome_) pass_moment();
     if (outcome_ && newcomer_has("abandons") && !has_restored_twice_) outcome_ = batch.abandon();
     if (outcome_ && newcomer_has("drops") && !has_restored_twice_) {
