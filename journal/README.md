@@ -24,6 +24,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Workloads that nobody tuned to](decisions/odd-workloads.md)
 - [Odd calls that had become slower than in `82ee616`](decisions/odd-calls-against-82ee616.md)
 - [Simulating and starting thousands of nodes](decisions/thousands-of-nodes.md)
+- [Simulating on threads](decisions/simulating-on-threads.md)
 - [Packets for a rate that nobody gave](decisions/packets-for-any-rate.md)
 - [Long broadcasts](decisions/long-broadcasts.md)
 - [Long reductions](decisions/long-reductions.md)
@@ -78,6 +79,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A call inside a batch takes no number outside it](decisions/inner-calls.md)
 - [Code is compared once, and a newcomer with the rank that it replaces](decisions/code-is-compared-once.md)
 - [A spare has a copy of the input](decisions/a-spare-has-a-copy-of-the-input.md)
+- [A process starts with its rank's input](decisions/a-process-starts-with-its-ranks-input.md)
 - [Two losses that are limits, and why no rule removes them](decisions/a-disk-remembers.md)
 
 ### Replay and messages
@@ -87,7 +89,10 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Holding the world](decisions/holding-the-world.md)
 - [How idle spares listen](decisions/listening.md)
 - [Where a replay's records lie, and what a death costs](decisions/replay-records.md)
+- [Fewer forced saves, and going home in the slack](decisions/fewer-forced-saves.md)
+- [Replaying batches](decisions/replayed-batches.md)
 - [Messages between ranks](decisions/messages.md)
+- [A message spoils a record only until the next save](decisions/messages-and-replays.md)
 
 ### Transport and the emulator
 
@@ -117,16 +122,19 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A typed Fortran module](decisions/typed-fortran.md)
 - [Programs' and compilers' errors that go unnoticed](decisions/errors-that-go-unnoticed.md)
 - [A node's ranks move their own bytes](decisions/local-stage.md)
+- [Buffers that a node shares, and what a node holds](decisions/shared-buffers.md)
 - [Calls in place](decisions/in-place-calls.md)
 - [A refused call takes its number](decisions/refused-calls.md)
 - [A failure that nobody looks at](decisions/unchecked-failures.md)
 - [Stalls in a rank's own process](decisions/stalls-in-the-rank.md)
 
-### The MPI drop-in
+### MPI programs
 
 - [The MPI drop-in](decisions/mpi-drop-in.md)
 - [Which calls the MPI drop-in takes](decisions/taking-calls.md)
 - [Starting the drop-in's nodes late](decisions/starting-nodes-late.md)
+- [A libfabric provider beneath the site's MPI](decisions/provider.md)
+- [Starting MPI programs, and their attempts](decisions/starting-mpi-programs.md)
 
 ### The launcher and the tools
 
@@ -135,6 +143,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A process founds a run or names one](decisions/runs-never-mix.md)
 - [Jobs that can never go on](decisions/stranded-jobs.md)
 - [Names that move, IPv6 and signals](decisions/sites.md)
+- [A site's own faults](decisions/a-sites-own-faults.md)
 - [Checking machines before a job](decisions/check.md)
 - [The benchmark: checking every byte without disturbing the clock](decisions/benchmark.md)
 - [Naming the culprit](decisions/blame.md)
