@@ -104,6 +104,31 @@ void cancelled_and_truncated() {
   check(flag == MPI_ERR_TRUNCATE && two[1] == 0);
 }
 
+// A receive that is said to be cancelled has taken no message, even if others have just ended.
+void cancels_a_receive_that_has_matched() {
+  for (const int count : {1, 20'000, 1'000'000}) {
+    const Ints mine = values_of(rank, count);
+    Ints got(count);
+    Ints others(40);
+    std::vector<MPI_Request> requests(2 * others.size() + 1);
+    auto free = requests.begin();
+    for (std::size_t at = 0; at < others.size(); ++at)
+      MPI_Isend(&rank, 1, MPI_INT, next, 1, MPI_COMM_WORLD, &*free++);
+    MPI_Isend(mine.data(), count, MPI_INT, next, 2, MPI_COMM_WORLD, &*free++);
+    MPI_Status status;
+    MPI_Probe(previous, 2, MPI_COMM_WORLD, &status);
+    for (int& other : others) MPI_Irecv(&other, 1, MPI_INT, previous, 1, MPI_COMM_WORLD, &*free++);
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Irecv(got.data(), count, MPI_INT, MPI_ANY_SOURCE, 2, MPI_COMM_WORLD, &request);
+    MPI_Cancel(&request);
+    MPI_Wait(&request, &status);
+    int is_cancelled = 0;
+    MPI_Test_cancelled(&status, &is_cancelled);
+    check(is_cancelled == 0 && got == values_of(previous, count));
+    MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
+  }
+}
+
 // Benchmarks and careless models do this, and the hosts let them.
 void overlapping_receives() {
   int room = -1;
@@ -409,6 +434,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, void (*)()> scenes = {
       {"lengths", lengths},
       {"wildcards", wildcards},
+      {"cancels_a_receive_that_has_matched", cancels_a_receive_that_has_matched},
       {"cancelled_and_truncated", cancelled_and_truncated},
       {"overlapping_receives", overlapping_receives},
       {"communicators", communicators},

@@ -63,6 +63,9 @@ class Messages(ProviderTest):
         (self.folder / "go").touch()
         self.assertEqual(self.assertEnds(job).count("finalized."), 6)
 
+    def test_are_not_lost_to_a_cancel_that_comes_too_late(self) -> None:
+        self.play("cancels_a_receive_that_has_matched")
+
     def test_carry_one_sided_calls(self) -> None:
         self.play("one_sided")
 

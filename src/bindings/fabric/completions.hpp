@@ -4,6 +4,7 @@
 #include <rdma/fi_eq.h>
 #include <rdma/fi_errno.h>
 
+#include <algorithm>
 #include <cstring>
 #include <deque>
 
@@ -19,6 +20,10 @@ class Completions {
  public:
   bool empty() const { return waiting_.empty(); }
   void add(const Completion& completion) { waiting_.push_back(completion); }
+  void put_first(const void* context) {
+    std::ranges::stable_partition(
+        waiting_, [context](const Completion& it) { return it.entry.op_context == context; });
+  }
 
   // As fi_cq_read() and fi_cq_readerr(). Each format of an entry begins as the next does.
   template <class Entry>

@@ -70,6 +70,15 @@ ssize_t HostEndpoint::receive(const Posting& posting) {
   return 0;
 }
 
+// After the cancel of a receive from any rank, MPICH reads the queue once. Unless it finds the
+// message there, it tells the program that the receive was cancelled, and the message is lost.
+void HostEndpoint::cancel(void* context) {
+  std::unique_lock lock(mutex_);
+  transfers_.cancel(context);
+  while (transfers_.is_receiving_for(context)) take_news(lock, kShortestSleep);
+  transfers_.completions().put_first(context);
+}
+
 void HostEndpoint::open_remote_memory() {
   Communicator accesses = duplicate(world_, "accesses");
   Communicator bodies = duplicate(world_, "bodies");

@@ -36,6 +36,7 @@ class HostEndpoint final : public ProvidedRank {
   }
   ssize_t send(const Posting& posting);
   ssize_t receive(const Posting& posting);
+  void cancel(void* context);
   ssize_t read(fi_cq_tagged_entry* out, std::size_t most);  // As fi_cq_read().
 
   // These are for RemoteMemory's endpoint. The first is collective over the job.

@@ -175,9 +175,7 @@ fi_ops_atomic atomic_calls{
 // clang-format on
 
 ssize_t cancel(fid_t /*endpoint*/, void* context) {
-  guarded([&](HostEndpoint& own) {
-    own.with_transfers([&](Transfers& transfers) { transfers.cancel(context); });
-  });
+  guarded([&](HostEndpoint& own) { own.cancel(context); });
   return 0;
 }
 

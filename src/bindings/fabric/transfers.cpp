@@ -217,6 +217,13 @@ void Transfers::cancel(void* context) {
   }
 }
 
+bool Transfers::is_receiving_for(const void* context) const {
+  return std::ranges::any_of(open_, [context](const Open& open) {
+    const fi_cq_tagged_entry& entry = open.completion.entry;
+    return entry.op_context == context && (entry.flags & FI_RECV) != 0 && !open.held;
+  });
+}
+
 void Transfers::cancel_receives() {
   untagged_buffers_.clear();
   for (Open& open : open_) open.is_cancelled = open.is_cancelled || open.request.value().cancel();

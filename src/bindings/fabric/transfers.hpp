@@ -41,6 +41,7 @@ class Transfers {
   ssize_t receive(const Posting& posting);
   bool peek(const Posting& posting, std::chrono::nanoseconds timeout);  // Whether it found one.
   void cancel(void* context);
+  bool is_receiving_for(const void* context) const;
   void set_least_room(std::size_t bytes) { least_room_ = bytes; }  // FI_OPT_MIN_MULTI_RECV.
 
   void on_ended(void* label);  // From the rank's MessageQueue.
