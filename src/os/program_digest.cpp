@@ -177,21 +177,22 @@ std::uint64_t file_digest(const Descriptor& file) {
 
 std::uint64_t file_digest(const std::string& path) { return file_digest(open_to_read(path)); }
 
-// The first answer stands, whatever becomes of the file.
+// The first answer stands, whatever becomes of the file. A linker may give many files one build id.
 std::uint64_t loaded_digest(std::string_view path, std::string_view build_id) {
   if (build_id.empty()) return read_loaded_file(path, build_id);
   struct Known {
     std::mutex mutex;
-    std::map<std::string, std::uint64_t, std::less<>> digests;
+    std::map<std::pair<std::string, std::string>, std::uint64_t> digests;
   };
   static Known& known = *new Known;  // Other threads may make calls while the process exits.
+  const std::pair<std::string, std::string> file(path, build_id);
   std::unique_lock lock(known.mutex);
-  if (const auto found = known.digests.find(build_id); found != known.digests.end())
+  if (const auto found = known.digests.find(file); found != known.digests.end())
     return found->second;
   lock.unlock();
   const std::uint64_t digest = read_loaded_file(path, build_id);
   lock.lock();
-  return known.digests.emplace(build_id, digest).first->second;
+  return known.digests.emplace(file, digest).first->second;
 }
 
 std::map<std::string, std::uint64_t> opened_library_digests() { return library_digests(false); }

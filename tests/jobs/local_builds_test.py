@@ -48,22 +48,45 @@ class BuiltOnEachMachine(JobTest):
         for launcher in self.job_of(1, 1, appended=b"\0"):
             self.assertEnds(launcher, 2)
 
+    def test_is_another_though_its_linker_gives_all_files_one_build_id(self) -> None:
+        """Behind a wrapper, so that the ranks compare it, and not their launchers."""
+        (self.folder / "model.cpp").write_text(MODEL)
+        (self.folder / "gain.c").write_text("int gain(void) { return 1; }")
+        self.assertEnds(self.spawn("sh", "-ec", f"""
+            c++ -std=c++20 -c -I{SOURCE}/include model.cpp
+            cc -shared -fPIC -Wl,--build-id=0x12345678 gain.c -o libgain.so
+            for rank in 0 1; do
+              mkdir $rank
+              echo "int value = $rank;" | c++ model.o -x c - -Wl,--build-id=0x12345678 -L. -lgain -L{BUILD} \\
+                -lgridcast '-Wl,-rpath,$ORIGIN/..:{BUILD}' -o $rank/model
+            done
+        """))
+        job = self.launch("--grid", "2x1", "--", "sh", "-c", "exec $GRIDCAST_RANK/model")
+        self.assertTrue(job.says(REFUSAL), job.output())
+
 
 @unsanitized
 class StagedPythonCode(JobTest):
-    def job_of(self, between: str) -> Process:
+    def job_of(self, between: str, *flags: str) -> Process:
         self.built("python")
         (self.folder / "physics.py").write_text("GAIN = 1\n")
         (self.folder / "model.py").write_text(
             f"import physics\n{between}\nimport gridcast\nwith gridcast.join() as world:\n    world.barrier()\n")
-        wrapper = 'sleep 0.1; mkdir $$; cp *.py $$; cd $$; exec "$0" model.py'
-        return self.launch("--grid", "2x1", "--may-differ", "PWD", "--", "sh", "-c", wrapper, sys.executable)
+        wrapper = 'sleep 0.1; mkdir $$; cp *.py $$; cd $$; exec "$0" "$@" model.py'
+        return self.launch("--grid", "2x1", "--may-differ", "PWD", "--", "sh", "-c", wrapper, sys.executable,
+                           *flags)
 
     def test_may_be_started_by_exec(self) -> None:
         self.assertEnds(self.job_of(""))
 
     def test_is_refused_if_it_changes_between_its_import_and_gridcasts(self) -> None:
         job = self.job_of("import time; time.sleep(0.1); open('physics.py', 'w').write('GAIN = 7')")
+        self.assertTrue(job.says(REFUSAL), job.output())
+
+    def test_is_refused_if_it_changes_before_a_late_start_up_hook(self) -> None:
+        """As when a program finds the package by site.addsitedir()."""
+        job = self.job_of("import time; time.sleep(0.1); open('physics.py', 'w').write('GAIN = 7')\n"
+                          "import site; site.main()", "-S")
         self.assertTrue(job.says(REFUSAL), job.output())
 
     def test_still_gets_the_sites_own_customisation(self) -> None:

@@ -36,9 +36,9 @@ def _read(file: str) -> Optional[bytes]:
         return None
 
 
-def _start_of_process() -> float:
-    """By the wall clock. That of the interpreter if it was noted, or else the kernel's, rounded up to a tick."""
-    if note := sys.modules.get("_gridcast_start"):
+def _time_before_import(name: str) -> float:
+    """By the wall clock. The interpreter's start if that was noted, or else the process's, rounded up to a tick."""
+    if (note := sys.modules.get("_gridcast_start")) and name not in note.EARLIER:
         return note.BEGAN
     ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19]) + 1
     age = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
@@ -54,12 +54,12 @@ def _is_running(file: str, source: bytes) -> bool:
     return False
 
 
-def _read_afterwards(file: str) -> Optional[bytes]:
+def _read_afterwards(name: str, file: str) -> Optional[bytes]:
     """Python keeps no module's source, and its code only while that runs. So any other whose file has changed
     since the process began is like no other."""
     source = _read(file)
     with contextlib.suppress(OSError):
-        if _start_of_process() < os.stat(file).st_ctime <= time.time() and not _is_running(file, source or b""):
+        if _time_before_import(name) < os.stat(file).st_ctime <= time.time() and not _is_running(file, source or b""):
             _unknown.append(file)
             return os.urandom(16)
     return source
@@ -91,7 +91,7 @@ _pythons_get_code = SourceFileLoader.get_code
 _sources: dict[str, Optional[bytes]] = {}
 _unknown: list[str] = []
 for _name, _file in _imported():
-    _note(_name, _file, _read_afterwards(_file))
+    _note(_name, _file, _read_afterwards(_name, _file))
 SourceFileLoader.get_code = _get_code  # type: ignore
 
 
