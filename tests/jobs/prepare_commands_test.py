@@ -2,6 +2,7 @@
 import os
 import re
 import subprocess
+import sys
 
 from harness import SOURCE, JobTest, main
 
@@ -98,6 +99,21 @@ class PreparingMitgcm(PrepareTest):
         self.write("ckptA", 30)
         os.utime(self.folder / "pickup.ckptA.001.001.meta", (0, 0))
         self.assertEqual(self.step_by("mitgcm"), 20)
+
+    def test_loses_no_package_wherever_it_is_killed_as_it_names_a_rolling_set(self) -> None:
+        script = """if True:
+            import os, pathlib, runpy, sys
+            link, listed, left = os.link, pathlib.Path.iterdir, iter(range(int(sys.argv.pop())))
+            os.link = lambda *files: os._exit(9) if next(left, None) is None else link(*files)
+            pathlib.Path.iterdir = lambda folder: sorted(listed(folder))
+            runpy.run_path(sys.argv.pop(), run_name="__main__")"""
+        for links in range(8):
+            step = 10 + links
+            self.write("ckptA", step)
+            killed = self.spawn(sys.executable, "-c", script, SOURCE / "tools/gridcast-prepare-mitgcm", links)
+            self.assertEnds(killed, 9)
+            self.assertEqual(self.step_by("mitgcm"), step)
+            self.assertEqual(len(list(self.folder.glob(f"pickup*.{step:010}.*"))), 8)
 
 
 class PreparingRoms(PrepareTest):
