@@ -56,6 +56,15 @@ class ASecondProcess(InputTest):
         self.assert_go_on(job, sums={1007})
         self.assert_finishes(job)
 
+    def test_loses_the_rank_to_another_spare_if_it_is_stopped(self) -> None:
+        job = self.taken_over("--grid", "3x3", "--spares", 2, ranks=7)
+        second = self.lives(0, job)[-1]
+        os.kill(second, signal.SIGSTOP)
+        wait_until(lambda: len(self.lives(0, job)) == 3, "the other spare")
+        self.assert_go_on(job, sums={1007})
+        os.kill(second, signal.SIGCONT)
+        self.assert_finishes(job)
+
     def test_gives_the_rank_back_to_its_home(self) -> None:
         job = self.taken_over("--grid", "2x2", "--spares", 1, "--restarts", 1)
         wait_until(lambda: self.lives(0, job)[-1] in self.started_as(0)[1:], "rank 0 to be home")

@@ -90,6 +90,13 @@ void LocalProcesses::Node::signal(int number) {
   }
 }
 
+// A node's first rank that is stopped silences its node, and so loses its place to a spare.
+void LocalProcesses::Slot::keep_host_in_step() {
+  const bool is_stopped = node_host && child->is_stopped();
+  if (std::exchange(is_host_held, is_stopped) != is_stopped && node_host)
+    node_host->signal(is_stopped ? SIGSTOP : SIGCONT);
+}
+
 void LocalProcesses::Node::wake() {
   for (const Slot& slot : slots) {
     if (slot.node_host) slot.node_host->wake();
@@ -395,6 +402,7 @@ void LocalProcesses::tend(bool job_finishing, bool job_has_ends) {
   for (auto& [number, node] : nodes_) {
     for (Slot& slot : node.slots) {
       if (input_is_wanted) start_second_process(node, slot);
+      slot.keep_host_in_step();
     }
     if (node.is_out_since_death && !node.restart && has_joined(node, {})) {
       node.is_out_since_death = false;

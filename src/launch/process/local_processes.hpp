@@ -112,6 +112,9 @@ class LocalProcesses {
     int times_turned_away = 0;            // Since the job began to finish.
     // If `child` is a second process, the first (bootstrap/input_note.hpp). It ends with `child`.
     std::unique_ptr<Child> node_host = {};
+    bool is_host_held = false;  // It has been stopped, since `child` is.
+
+    void keep_host_in_step();
   };
   struct Node {
     std::vector<Slot> slots;
