@@ -409,7 +409,10 @@ class Launcher::Parts : private PlaceActions {
     if (!gossip_log_.came_back()) mpi_.value().seat(seats, gossip_log_.run());
   }
 
-  void prepare() override { preparation_.emplace(io_, job_.named->prepare); }
+  // No rank has started yet, so the first one's place is free.
+  void prepare() override {
+    scratch_->tie_group(0, preparation_.emplace(io_, job_.named->prepare).group());
+  }
 
   void warn_of_few_spares() const {
     const std::string warning =

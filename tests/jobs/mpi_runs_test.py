@@ -184,6 +184,23 @@ class ANamedMpiRun(MpiTest):
         self.assert_gains_steps()
         self.assert_finishes_with_the_same_bits()
 
+    def test_does_not_go_back_into_an_attempt_that_a_frozen_machine_offers_when_it_wakes(self) -> None:
+        self.create(3, "--spares", "row")
+        self.resume(range(3))
+        self.assert_gains_steps()
+        attempt = re.findall(r"attempt (\d+) begins from", self.output())[-1]
+        launcher = self.running[1].pid
+        frozen = [launcher, *map(int, Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split())]
+        for process in frozen:
+            os.kill(process, signal.SIGSTOP)
+        have_left = all(self.running[machine].says("leaves its attempt") for machine in (0, 2))
+        for process in reversed(frozen):
+            os.kill(process, signal.SIGCONT)
+        self.assertTrue(have_left, self.output())
+        self.assert_gains_steps()
+        self.assertNotIn(f"joins attempt {attempt} ", self.output())
+        self.assert_finishes_with_the_same_bits()
+
     def test_goes_on_with_a_standby(self) -> None:
         self.create(2, "--standby", f"{self.network}.3")
         self.resume(range(3))
@@ -243,6 +260,26 @@ class ANamedMpiRun(MpiTest):
             self.assertIn("the command of --prepare exited with code 3", output)
             self.assertIn("did not print the number of a step", output)
             self.assertNotIn("begins from", output)
+
+    def test_leaves_no_process_of_its_prepare_when_its_launcher_is_killed(self) -> None:
+        self.create(1, prepare="mkfifo alive; sh -c 'echo begun; while [ -p alive ]; do sleep 0.1; done' 3<> alive; :")
+        self.resume([0])
+        self.running[0].must_say("[prepare] begun")
+        self.running[0].signal(signal.SIGKILL)
+
+        def has_ended() -> bool:
+            with open(os.open(self.folder / "alive", os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
+                return pipe.read(1) == b""  # It has no writer.
+
+        self.assertTrue(within(PATIENCE, has_ended))
+
+    def test_with_spares_is_refused_a_second_mpi_program_in_its_script(self) -> None:
+        self.end_at(5)
+        self.model, model = Path("sh"), self.model
+        self.create(3, "--spares", "row", "--attempts", 1, words=["-c", '"$0" && "$0" abort', str(model)])
+        self.resume(range(3))
+        for process in self.running.values():
+            self.assertIn("a job with spares can run only one MPI program", self.assertEnds(process, 1))
 
     def test_is_not_resumed_without_its_prepare(self) -> None:
         self.create(1)

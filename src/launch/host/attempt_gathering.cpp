@@ -148,6 +148,9 @@ std::optional<StartVerdict> AttemptGathering::consider_offers() {
   }
   if (const std::string why = identity_.refusal(offer); !why.empty())
     return StartVerdict{Outcome::refused, why};
+  // A machine that was frozen may still offer it, but its ranks are gone for good.
+  if (launcher_.job.mpi != MpiHost::none && offer.attempt == named_.ended_by_order)
+    return std::nullopt;
   const bool is_founder = offer.founders[launcher_.layout.self] == launcher_.gossip.life();
   if (!is_founder &&
       (!offer.admits || !own_.disk.is_writable || shows_pause_of(own_.disk, offer.attempt.number)))

@@ -55,6 +55,7 @@ Conclusion conclusion_of(NamedRun& named, const Ending& ending, std::span<const 
   // So does the loss of a majority, or of the machine that has rank 0's input.
   named.has_failed = (ending.gave_up.empty() && !is_excused && !named.has_lacked_input) ||
                      std::ranges::any_of(deaths, [](const auto& it) { return it.code != kKilled; });
+  if (order) named.ended_by_order = named.last_attempt;
   named.has_given_up = !ending.gave_up.empty();
   named.early_failures = is_early ? named.early_failures + (named.has_failed ? 1 : 0) : 0;
   std::string why = order ? order->why : ending.gave_up;

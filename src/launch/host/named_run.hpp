@@ -94,6 +94,7 @@ struct NamedRun {
   std::string prepare;  // The command of --prepare.
   Progress progress;
   std::uint64_t had_mpi_ranks_in = 0;  // The last such attempt.
+  storage::AttemptId ended_by_order;   // Likewise.
   bool lost_disks = false;  // Until this machine knows of an attempt, which may then save.
 
   // This machine has had ranks, or has stood by, in an attempt. So its command and its folder have

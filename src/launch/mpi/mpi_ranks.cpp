@@ -27,6 +27,7 @@ void MpiRanks::seat(const Holders::Moves& seats, RunId run) {
   }
   if (ranks_.empty()) return;
   std::ranges::sort(ranks_);
+  if (first.has_spares()) mailbox_.leave_number(kNoteOfSpares, 1);
   const auto serve = job_.mpi == MpiHost::openmpi ? serve_pmix : serve_pmi;
   server_ = serve(
       {io_, fences_, mailbox_.place_of(""), "gridcast-" + run_text(run), table.size(), ranks_});

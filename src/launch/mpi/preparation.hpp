@@ -11,6 +11,7 @@ class Preparation {
   Preparation(asio::io_context& io, const std::string& command);
 
   std::optional<PlaceFacts::Prepared> collect();  // Once, when it has ended.
+  int group() const { return process_.pid(); }
 
  private:
   void take(OutputStream stream, std::string_view line);

@@ -10,10 +10,20 @@ namespace gridcast::launch {
 
 enum class MpiStage : std::uint8_t { none, initialized, finalized };
 
+// The launcher's, in a job with spares. They end with the first program, so a second could not
+// join.
+inline constexpr const char* kNoteOfSpares = "mpi-has-spares";
+
 // It is a number, so that a full disk has room for it.
 inline std::string note_of_mpi_stage(Rank rank) { return fmt::format("mpi-stage-{}", rank); }
 
 inline void note_mpi_stage(const bootstrap::Mailbox& launcher, Rank rank, MpiStage stage) {
+  if (stage == MpiStage::initialized && launcher.read_number(kNoteOfSpares) &&
+      launcher.read_number(note_of_mpi_stage(rank)) == static_cast<int>(MpiStage::finalized)) {
+    launcher.order_stop({1, fmt::format("rank {} called MPI_Init again, and a job with spares can "
+                                        "run only one MPI program",
+                                        rank)});
+  }
   launcher.leave_number(note_of_mpi_stage(rank), static_cast<int>(stage));
 }
 
