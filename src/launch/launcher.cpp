@@ -411,7 +411,8 @@ class Launcher::Parts : private PlaceActions {
 
   // No rank has started yet, so the first one's place is free.
   void prepare() override {
-    scratch_->tie_group(0, preparation_.emplace(io_, job_.named->prepare).group());
+    preparation_.emplace(io_, job_.named->prepare, gossip_log_.offer().value().run);
+    scratch_->tie_group(0, preparation_->group());
   }
 
   void warn_of_few_spares() const {

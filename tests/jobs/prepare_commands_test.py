@@ -3,8 +3,9 @@ import os
 import re
 import subprocess
 import sys
+from collections.abc import Callable
 
-from harness import SOURCE, JobTest, main
+from harness import GRIDCAST, SOURCE, JobTest, main
 
 DATA = """# nIter0=77,
  &PARM01
@@ -38,6 +39,23 @@ class PrepareTest(JobTest):
         self.assertEqual((first.returncode, second.returncode, first.stdout), (0, 0, second.stdout), first.stderr)
         return int(first.stdout)
 
+    def attempts_by(self, command: str, run: str) -> str:
+        """Of a new named run, whose program always fails."""
+        words = ("--job-name", run, "--checkpoint-folder", run, "--mpi", "mpich", "--attempts", 1, "--grid", "1x1",
+                 "--prepare", f"{SOURCE}/tools/gridcast-prepare-{command}", "--", "false")
+        if not (self.folder / run).exists():
+            self.assertEnds(self.spawn(GRIDCAST, "create", *words))
+        return str(self.assertEnds(self.spawn(GRIDCAST, "resume", *words), 1))
+
+    def check_that_only_its_own_run_goes_on(self, command: str, write_step_20: Callable[[], None]) -> None:
+        self.assertIn("begins from step 0", self.attempts_by(command, "old"))
+        write_step_20()
+        for _ in range(2):
+            output = self.attempts_by(command, "new")
+            self.assertNotIn("begins from step", output)
+            self.assertIn("which this run has not written", output)
+        self.assertIn("begins from step 20", self.attempts_by(command, "old"))
+
     def settings(self, file: str) -> dict[str, str]:
         text = re.sub(r"#.*", "", (self.folder / file).read_text())
         pairs = re.findall(r"(\w+) *==? *([^\s,]+)", text)
@@ -63,6 +81,9 @@ class PreparingMitgcm(PrepareTest):
         before = (self.folder / "data").read_text()
         self.assertEqual(self.step_by("mitgcm"), 0)
         self.assertEqual((self.folder / "data").read_text(), before)
+
+    def test_takes_no_pickups_of_an_earlier_run(self) -> None:
+        self.check_that_only_its_own_run_goes_on("mitgcm", lambda: self.write("0000000020", 20))
 
     def test_keeps_the_last_step_through_several_attempts(self) -> None:
         (self.folder / "data").write_text(DATA.format(start="NITER0 = 5, startTime=7000.,"))
@@ -131,6 +152,9 @@ class PreparingRoms(PrepareTest):
     def start(self) -> tuple[str, ...]:
         settings = self.settings("roms.in")
         return tuple(settings[name] for name in ("ININAME", "NRREC", "NTIMES", "LDEFOUT"))
+
+    def test_takes_no_record_of_an_earlier_run(self) -> None:
+        self.check_that_only_its_own_run_goes_on("roms roms.in", lambda: self.write("rst.nc", 30, 20))
 
     def test_takes_only_a_record_that_another_has_followed(self) -> None:
         self.assertEqual(self.step_by("roms", "roms.in"), 0)

@@ -9,8 +9,11 @@
 
 namespace gridcast::launch {
 
-Preparation::Preparation(asio::io_context& io, const std::string& command)
-    : process_(io, {"/bin/sh", {"sh", "-c", command}, {{"PWD", os::current_folder()}}},
+Preparation::Preparation(asio::io_context& io, const std::string& command, std::uint64_t run)
+    : process_(io,
+               {"/bin/sh",
+                {"sh", "-c", command},
+                {{"PWD", os::current_folder()}, {"PREPARED_RUN", fmt::format("{:016x}", run)}}},
                {[this](OutputStream stream, auto line, Child::Break) { take(stream, line); },
                 [](OutputStream) { return true; }}) {}
 

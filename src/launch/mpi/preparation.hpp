@@ -8,7 +8,7 @@ namespace gridcast::launch {
 
 class Preparation {
  public:
-  Preparation(asio::io_context& io, const std::string& command);
+  Preparation(asio::io_context& io, const std::string& command, std::uint64_t run);
 
   std::optional<PlaceFacts::Prepared> collect();  // Once, when it has ended.
   int group() const { return process_.pid(); }
