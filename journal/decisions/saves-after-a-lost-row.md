@@ -1,6 +1,6 @@
 # Saves after a lost row
 
-**The problem.** In `workloads/lost-row.toml`, a save takes 2.06 s until a row is lost, and took 49 s from then on. The aim was 2.6 s, with no checkpoint less safe. **That aim is missed: it takes about 35 s.**
+**The problem.** In `workloads/lost-row.toml`, a save takes 2.06 s until a row is lost, and took 49 s from then on. The aim was 2.6 s, with no checkpoint less safe. **That aim is missed: it takes about 35 s.** [A later design](keeping-needed-nodes.md) is as fast as that, but less safe.
 
 A torus without a row is a cylinder. A second lost row cuts it in two, and the smaller piece is left out and forgets its checkpoints. So partners lie [across the middle](../bugs/a-lost-row-cuts-off-its-copies.md).
 

@@ -128,6 +128,7 @@ class SimulatedJob final : public JobControls {
         .algorithms = config_.algorithms,
         .placement = workload.placement,
         .keeps_checkpoints = workload.checkpoints.has_value(),
+        .near_partners = workload.near_partners,
         .compresses = workload.compresses,
         .record_bytes = workload.record_bytes,
         .threads = options_.threads,

@@ -237,6 +237,7 @@ AgreedSettings JobConfig::terms() const {
                       : settings.keeps_checkpoints ? "memory"
                                                    : "none"},
       {"lost-disks", settings.lost_disks ? "true" : "false"},
+      {"near-partners", settings.near_partners ? "true" : "false"},
       {"racks", shortened(config::placement_text(settings.racks, settings.shape))},
       {"real-machines", shortened(config::placement_text(settings.machines, settings.shape))},
       {"dead", shortened(config::nodes_text(std::vector(dead.begin(), dead.end())))},

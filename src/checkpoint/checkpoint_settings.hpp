@@ -16,6 +16,7 @@ namespace gridcast::checkpoint {
 
 struct CheckpointSettings {
   Placement racks;  // Each counts as one "machine".
+  bool near_partners = false;
   SaveTiming timing;
   ImageMemory* record_memory = &ImageMemory::real();  // It must reach the buffers of calls.
   std::filesystem::path folder;                       // Empty if they are kept only in memory.

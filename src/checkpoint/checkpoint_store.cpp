@@ -114,6 +114,7 @@ FailureDomains CheckpointStore::domains(const engine::NewEra& era) const {
   domains.dead = std::move(damage.dead);
   domains.cuts = std::move(damage.cuts);
   domains.has_disks = settings.uses_disks();
+  domains.may_keep_needed_nodes = settings.near_partners;
   return domains;
 }
 

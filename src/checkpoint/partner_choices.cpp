@@ -13,12 +13,12 @@ constexpr std::chrono::milliseconds kLongestWait(250);
 
 ChoiceKey key_of(const RankTable& ranks, const FailureDomains& domains, std::size_t ports) {
   // No field may be left out, so a new one must fail to compile here.
-  const auto& [machines, racks, planned, dead, cuts, has_disks] = domains;
+  const auto& [machines, racks, planned, dead, cuts, has_disks, may_keep_needed] = domains;
   const Shape& shape = ranks.shape();
   base::Encoder inputs;
   const auto put_all = [&](const auto&... values) { (inputs.put(values), ...); };
   put_all(shape.rows, shape.columns, shape.wrap, ranks.per_node(), ports, has_disks,
-          ranks.holders().spares(), ranks.holders().moves(), dead, cuts);
+          may_keep_needed, ranks.holders().spares(), ranks.holders().moves(), dead, cuts);
   for (const Placement* placement : {&machines, &racks, &planned}) {
     inputs.put(placement->machines());
     for (std::size_t node = 0; placement->machines() > 1 && node < shape.size(); ++node)

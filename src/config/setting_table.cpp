@@ -288,6 +288,9 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) {
        if (into.keeps_checkpoints) into.machines = parse_placement(text, into.shape);
      }},
+    {"near-partners", "false",
+     "After a lost row, keeps saves fast and their copies near. It is less safe.",
+     [](Settings& into, Text text) { into.near_partners = parse_switch(text); }},
     {"checkpoint-window", "off",
      "The time allowed from one save to the next. `status` says how far behind that the job is.",
      read_time_or_off<&Timeouts::checkpoint_window>},

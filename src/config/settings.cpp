@@ -131,6 +131,9 @@ void check_together(const Settings& settings) {
   }
   if (settings.checkpoints_on_disk && settings.disk_timeout < std::chrono::milliseconds(1))
     throw std::invalid_argument("disk-timeout: it must be at least 1ms");
+  if (settings.checkpoints_on_disk && settings.near_partners)
+    throw std::invalid_argument(
+        "near-partners: it needs checkpoints in `memory`, and not on `disk`");
   if (settings.keeps_checkpoints && !settings.dead.empty() && !settings.spares.has_spares()) {
     throw std::invalid_argument(
         "checkpoints: such a job needs every rank, so a node that is declared dead needs a spare");

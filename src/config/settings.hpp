@@ -42,6 +42,7 @@ struct Settings {
   bool placement_given = false;  // If not, a launcher or an exchange fills in what it finds.
   Holders spares;
   bool keeps_checkpoints = false;
+  bool near_partners = false;  // See grid/needed_nodes.hpp.
   bool checkpoints_on_disk = false;
   std::filesystem::path checkpoint_folder;
   std::optional<Duration> timestep_window;

@@ -45,6 +45,7 @@ class Node::Parts {
     context_.mail = &mail_;
     agreement_.begin_without(config_.absent);
     agreement_.begin_with(config_.seats);
+    agreement_.may_keep_needed_nodes(config_.keeps_checkpoints && config_.near_partners);
     agreement_.share(config_.casting_votes);
     agreement_.set_time(now);
     if (config_.merges_wake_ups) router_.merge_wake_ups();
@@ -534,6 +535,7 @@ Status Node::Parts::status() const {
       .sent_bytes = context_.coder.sent_bytes(),
       .port_time_lost = router_.port_time_lost()};
   status.dead = map.dead_nodes();
+  status.unreached_until_repair = agreement_.unreached_until_repair();
   status.replay.heard_since = context_.heard.since();
   for (const auto& [slot, keepers] : context_.digest_keepers)
     status.replay.keepers.push_back(keepers.keeper);

@@ -40,6 +40,7 @@ struct NodeConfig {
   Placement machines;  // The real ones, for checkpoints. If unknown, `placement` stands for them.
   bool allows_rounds = true;
   bool keeps_checkpoints = false;           // See era.hpp.
+  bool near_partners = false;               // See grid/needed_nodes.hpp.
   bool compresses = false;                  // See packet_coder.hpp.
   std::size_t record_bytes = kRecordBytes;  // The most that a spare keeps for a replay.
   // For warnings, by a driver that knows the names of hosts.

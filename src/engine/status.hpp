@@ -74,7 +74,8 @@ struct Status {
   // Its last survey found no majority, or it has yet to be admitted; and every one of its ranks has
   // a call open, or is joining or leaving.
   bool needs_majority = false;
-  bool leaving = false;  // All its ranks are.
+  std::uint64_t unreached_until_repair = 0;  // Nodes, while the map is cut in two.
+  bool leaving = false;                      // All its ranks are.
   std::vector<NodeId> dead;
   std::vector<std::pair<NodeId, NodeId>> cuts;
   Rates rates;
@@ -103,10 +104,10 @@ struct Status {
   // A change to these, or to their parts, needs new versions in bootstrap/mailbox.hpp.
   auto fields() {
     return std::tie(node, emulated, epoch, called_under, member, takes_part, recovering,
-                    needs_majority, leaving, dead, cuts, rates, weaknesses, neighbours,
-                    communicators, successes, failures, relayed_bytes, resent_bytes, plain_bytes,
-                    sent_bytes, port_time_lost, late, run_queue_wait, stolen, moves, wish,
-                    slow_rank, checkpoint_age, behind, replay, messages);
+                    needs_majority, unreached_until_repair, leaving, dead, cuts, rates, weaknesses,
+                    neighbours, communicators, successes, failures, relayed_bytes, resent_bytes,
+                    plain_bytes, sent_bytes, port_time_lost, late, run_queue_wait, stolen, moves,
+                    wish, slow_rank, checkpoint_age, behind, replay, messages);
   }
 };
 

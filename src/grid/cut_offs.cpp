@@ -4,6 +4,8 @@
 #include <boost/dynamic_bitset.hpp>
 #include <map>
 
+#include "grid/needed_nodes.hpp"
+
 namespace gridcast {
 namespace {
 
@@ -76,7 +78,7 @@ bool can_outvote_in_turn(const Map& map, const Set& piece, const Set& machine,
 // search for each machine, which would take too long node by node.
 class Patches {
  public:
-  Patches(const Map& map, const Placement& placement);
+  Patches(const Map& map, const Placement& placement, bool keeps_needed);
 
   // It notes what that cuts off.
   Aftermath lose(std::size_t machine, bool with_halves = false);
@@ -103,8 +105,10 @@ class Patches {
   bool is_quorum(Count some, bool has_lowest_node) const;
   bool is_quorum_once_spares_die(Count some) const;
   Set nodes_of(const Set& patches) const;
+  Set kept_of(const std::vector<Set>& pieces) const;
 
   const Map& map_;
+  bool keeps_needed_;
   std::size_t live_;
   std::size_t holders_ = 0;
   std::vector<Patch> patches_;  // In the order of their lowest nodes.
@@ -112,8 +116,11 @@ class Patches {
   Losses losses_;  // Each by patch.
 };
 
-Patches::Patches(const Map& map, const Placement& placement)
-    : map_(map), live_(map.live_count()), of_machine_(placement.machines()) {
+Patches::Patches(const Map& map, const Placement& placement, bool keeps_needed)
+    : map_(map),
+      keeps_needed_(keeps_needed),
+      live_(map.live_count()),
+      of_machine_(placement.machines()) {
   std::vector<std::size_t> patch_of(map_.shape().size(), kNone);
   for (const NodeId first : map.live_nodes()) {
     if (patch_of[index(first)] != kNone) continue;
@@ -217,18 +224,33 @@ Aftermath Patches::lose(std::size_t machine, bool with_halves) {
   if (has_quorum && pieces.empty()) return goes_on;
   Aftermath best = may_outlive ? may_go_on : goes_on_if_spares_die;
   const std::vector<Set> winners = may_outlive ? winners_in_turn(lost, pieces) : std::vector<Set>();
+  const Set kept = kept_of(pieces);
   for (const Set& piece : pieces) {
+    const Set victims = ~(piece | kept);
     const Count own = count(piece);
     const bool wins_in_turn = std::ranges::count(winners, piece) > 0;
     Aftermath its = is_quorum_once_spares_die(own) ? goes_on_if_spares_die : ends;
     if (wins_in_turn) its = may_go_on;
     if (is_quorum(own, piece[0])) its = goes_on;
     for (const Aftermath least : {goes_on_if_spares_die, may_go_on, goes_on}) {
-      if (its >= least) add_if_greatest(losses_[least], ~piece);
+      if (its >= least && victims != lost) add_if_greatest(losses_[least], victims);
     }
     best = std::max(best, its);
   }
   return best;
+}
+
+// The pieces that keep their checkpoints, whichever has a majority.
+Set Patches::kept_of(const std::vector<Set>& pieces) const {
+  Set kept(patches_.size());
+  if (!keeps_needed_) return kept;
+  for (const Set& piece : pieces) {
+    std::vector<NodeId> nodes;
+    for (std::size_t at = piece.find_first(); at != Set::npos; at = piece.find_next(at))
+      nodes.insert(nodes.end(), patches_[at].nodes.begin(), patches_[at].nodes.end());
+    if (is_needed(map_, nodes)) kept |= piece;
+  }
+  return kept;
 }
 
 Set Patches::nodes_of(const Set& patches) const {
@@ -260,32 +282,33 @@ bool has_a_short_way_round(const Map& map, NodeId node) {
   return unjoined <= 1;
 }
 
-Patches after_losing_each_node(const Map& map) {
+Patches after_losing_each_node(const Map& map, bool keeps_needed) {
   std::vector<NodeId> narrows = map.live_nodes();
   std::erase_if(narrows, [&](NodeId node) { return has_a_short_way_round(map, node); });
   std::vector<std::uint16_t> machines(map.shape().size());
   for (std::uint16_t number = 0; const NodeId node : narrows) machines[index(node)] = ++number;
   const Placement each_alone(std::move(machines));
-  Patches patches(map, each_alone);
+  Patches patches(map, each_alone, keeps_needed);
   for (const NodeId node : narrows) patches.lose(each_alone.machine(node));
   return patches;
 }
 
 }  // namespace
 
-CutOffs::CutOffs(const Map& map, std::initializer_list<Placement> placements, bool with_halves)
+CutOffs::CutOffs(const Map& map, std::initializer_list<Placement> placements, bool with_halves,
+                 bool keeps_needed)
     : placements_(placements) {
   Losses losses;
   for (const Placement& placement : placements) {
     auto& aftermaths = aftermaths_.emplace_back(placement.machines(), Aftermath::ends);
     if (placement.machines() == 1) continue;
-    Patches patches(map, placement);
+    Patches patches(map, placement, keeps_needed);
     for (std::size_t machine = 0; machine < aftermaths.size(); ++machine)
       aftermaths[machine] = patches.lose(machine, with_halves);
     patches.add_losses_to(losses);
   }
   // On a whole grid, a node cuts others off only if it is a row or a column.
-  if (!map.is_whole()) after_losing_each_node(map).add_losses_to(losses);
+  if (!map.is_whole()) after_losing_each_node(map, keeps_needed).add_losses_to(losses);
   for (const auto& [aftermath, all] : losses) {
     std::vector<Victims>& victims = victims_[static_cast<std::size_t>(aftermath)];
     for (std::size_t bit = 0; const Set& loss : all) {

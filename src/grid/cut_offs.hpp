@@ -35,8 +35,9 @@ class CutOffs {
  public:
   // Any one node may be lost, or any one "machine" of any of these placements. One that has
   // just half of the nodes, and the lowest, can be outlived only in turn. That counts if
-  // `with_halves`.
-  CutOffs(const Map& map, std::initializer_list<Placement> placements, bool with_halves = true);
+  // `with_halves`. If the job `keeps_needed` nodes (needed_nodes.hpp), no loss takes those.
+  CutOffs(const Map& map, std::initializer_list<Placement> placements, bool with_halves = true,
+          bool keeps_needed = false);
 
   // Of the machine that both nodes have in that one of the placements, if they have the same.
   std::optional<Aftermath> without_both(std::size_t placement, NodeId one, NodeId other) const {

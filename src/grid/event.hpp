@@ -45,15 +45,17 @@ enum class EventKind : std::uint8_t {
   // Of a replay, whose number is `detail`. `number` is the world's open call.
   held,
   freed,
+  cut_in_two,  // As `no_majority`, but it waits for a repair. See needed_nodes.hpp.
 };
 
-inline constexpr std::array<std::string_view, 30> kEventNames = {
+inline constexpr std::array<std::string_view, 31> kEventNames = {
     "started",         "resumed",   "matched",        "borrowed",   "delivered",
     "prepared",        "committed", "failed",         "link_up",    "link_down",
     "link_distrusted", "frozen",    "reported",       "proposed",   "accepted",
     "decided",         "installed", "admitted",       "evicted",    "no_majority",
     "isolated",        "leaving",   "waits_for_node", "took_ranks", "moved",
-    "slow_rank",       "hung_rank", "behind",         "held",       "freed"};
+    "slow_rank",       "hung_rank", "behind",         "held",       "freed",
+    "cut_in_two"};
 
 constexpr std::uint64_t kBetweenSaves = 2;  // The `number` of a `moved` that waited for no save.
 

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "grid/needed_nodes.hpp"
+
 namespace gridcast {
 namespace {
 
@@ -254,6 +256,10 @@ Map map_of(const RankTable& ranks, const FailureDomains& domains) {
   return map;
 }
 
+bool keeps_needed(const FailureDomains& domains, const Map& map) {
+  return domains.may_keep_needed_nodes && goes_on_without_a_line(map);
+}
+
 }  // namespace
 
 Overlap::Overlap(const RankTable& ranks, const FailureDomains& domains)
@@ -273,8 +279,8 @@ Overlap::Overlap(const FailureDomains& domains, const Map& map, bool with_halves
       cut_offs_(map,
                 {domains.machines, Placement::row_on_each_machine(shape_),
                  Placement::blocks(shape_, shape_.rows, 1)},
-                with_halves),
-      cut_offs_by_racks_(map, {domains.racks}, with_halves) {}
+                with_halves, keeps_needed(domains, map)),
+      cut_offs_by_racks_(map, {domains.racks}, with_halves, keeps_needed(domains, map)) {}
 
 std::vector<std::size_t> Overlap::groups(const Shape& shape, const Placement& placement,
                                          bool avoids_large_ones) {

@@ -43,6 +43,7 @@ struct FailureDomains {
   std::vector<Link> cuts;
   // Checkpoints on disk outlive the job, so they also avoid a machine that no job outlives.
   bool has_disks = false;
+  bool may_keep_needed_nodes = false;  // See needed_nodes.hpp.
 };
 
 // How bad it would be for two nodes to hold the only copies of an image, where 0 is not at all.

@@ -83,7 +83,8 @@ void Agreement::advance() {
 void Agreement::watch_isolation() {
   const Duration waited = neighbours_.awake() - isolation_->since;
   if (wave_ && wave_->found_no_majority) isolation_->known_until = neighbours_.awake();
-  if (isolation_->known_until - isolation_->since >= timeouts_.isolation)
+  const bool awaits_repair = isolation_->unreached_until_repair != 0;
+  if (!awaits_repair && isolation_->known_until - isolation_->since >= timeouts_.isolation)
     return retire(Error::isolated);
   // A node that gives up is gone in its turn, so this spreads to all that were waiting.
   if (timeouts_.deaths_are_final && timeouts_.isolation_is_endless() &&
@@ -93,7 +94,8 @@ void Agreement::watch_isolation() {
     return retire(Error::isolated);
   }
   if (waited < kAnnounceAfter || std::exchange(isolation_->announced, true)) return;
-  event_sink_.observe({EventKind::no_majority, epoch(), index(self_), isolation_->in_reach,
+  event_sink_.observe({awaits_repair ? EventKind::cut_in_two : EventKind::no_majority, epoch(),
+                       index(self_), isolation_->in_reach,
                        static_cast<std::uint32_t>(map_.live_count())});
 }
 

@@ -13,6 +13,8 @@
 // (casting_votes.hpp). So any two quorums share a voter, and nothing rests on knowing that a
 // process has ended: a node that answers from a new one may still run elsewhere, cut off. The half
 // also waits until each of the other nodes answers, so that a cut alone never evicts half of a job.
+// Nor does a quorum evict nodes that are cut off, if it could not go on without them
+// (grid/needed_nodes.hpp).
 #pragma once
 
 #include <functional>
@@ -43,7 +45,8 @@ class Agreement {
 
   // Before anything else. The first map may lack these nodes (tests/model/founders.pml).
   void begin_without(const std::vector<NodeId>& absent);
-  void begin_with(Holders::Moves seats) { seats_ = std::move(seats); }  // See takeover.hpp.
+  void begin_with(Holders::Moves seats) { seats_ = std::move(seats); }    // See takeover.hpp.
+  void may_keep_needed_nodes(bool may) { may_keep_needed_nodes_ = may; }  // grid/needed_nodes.hpp
   // Without these, a casting vote ends with this process.
   void share(std::shared_ptr<CastingVotes> votes) { casting_votes_ = std::move(votes); }
   void set_time(Time now) { neighbours_.set_time(now); }
@@ -78,6 +81,10 @@ class Agreement {
   MemberState member_state() const { return member_state_; }
   bool recovering() const { return wave_.has_value(); }
   bool lacks_majority() const { return isolation_.has_value(); }
+  // How many nodes are out of reach, if this one waits for a repair that joins them to it.
+  std::size_t unreached_until_repair() const {
+    return isolation_ ? isolation_->unreached_until_repair : 0;
+  }
   // Only the leader of a survey finds that, and only in a job whose deaths are final.
   bool first_map_is_impossible() const { return first_map_is_impossible_; }
   Epoch epoch() const { return last_ ? last_->epoch : Epoch{}; }
@@ -120,6 +127,7 @@ class Agreement {
     Time known_until;
     std::uint32_t in_reach = 0;
     bool announced = false;
+    std::size_t unreached_until_repair = 0;  // With any, there is no timeout.
   };
 
   void take_link_news();
@@ -186,6 +194,7 @@ class Agreement {
   std::map<std::string, Time> bulletins_;  // With when each is forgotten, on the awake clock.
   bool ended_ = false;
   bool first_map_is_impossible_ = false;
+  bool may_keep_needed_nodes_ = false;
 
   // These last until the next decision.
   std::optional<Wave> wave_;

@@ -1,6 +1,7 @@
 // The wave that carries one ballot: its survey, the wait for the missing, and its proposal.
 #include <algorithm>
 
+#include "grid/needed_nodes.hpp"
 #include "membership/agreement.hpp"
 #include "membership/next_map.hpp"
 #include "membership/takeover.hpp"
@@ -179,13 +180,14 @@ void Agreement::report() {
     return neighbours_.awake() - node.second >= timeouts_.suspicion;
   });
   const Assessment assessment =
-      assess(map_, epoch(), wave_->findings, left_out_at_, timeouts_.evicts_silent_nodes);
+      assess(map_, epoch(), wave_->findings, left_out_at_, timeouts_.evicts_silent_nodes,
+             last_ && last_->keeps_needed_nodes);
   wave_->has_quorum = assessment.has_quorum;
   if (!assessment.has_quorum || !assessment.missing.empty() || !missing_since_.empty()) {
     on_stalled({assessment.missing, static_cast<std::uint32_t>(wave_->findings.members.size()),
                 assessment.has_quorum, assessment.unreached, assessment.has_held_links,
                 wave_->findings.missing_were_heard, assessment.some_are_behind_others,
-                assessment.is_tied});
+                assessment.is_tied, assessment.awaits_repair});
   }
 }
 
@@ -221,7 +223,9 @@ void Agreement::on_stalled(const Stalled& stalled) {
   if (stalled.has_quorum) {
     isolation_.reset();
   } else {
-    if (!isolation_) isolation_ = {neighbours_.awake()};
+    if (!isolation_ || (isolation_->unreached_until_repair != 0) != stalled.awaits_repair)
+      isolation_ = {neighbours_.awake()};
+    isolation_->unreached_until_repair = stalled.awaits_repair ? stalled.unreached.size() : 0;
     isolation_->known_until = neighbours_.awake();
     isolation_->in_reach = stalled.members;
     wave_->found_no_majority = true;
@@ -263,6 +267,9 @@ void Agreement::try_to_propose() {
     give_out_ranks(decision, map_, placement_, last_ ? Holders::Moves() : seats_,
                    findings.leaving.empty() ? findings.heard_since : HeardSince());
     decision.origin = wave_->ballot;
+    decision.keeps_needed_nodes =
+        (last_ && last_->keeps_needed_nodes) ||
+        (may_keep_needed_nodes_ && goes_on_without_a_line(map_of(decision, first_map_)));
     decision.verdicts = collectives_.judge(findings.collectives,
                                            !decision.admitted.empty() || !decision.takers.empty());
   }

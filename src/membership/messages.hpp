@@ -35,9 +35,11 @@ struct Decision {
   Holders::Moves moves;
   std::vector<NodeId> takers;  // Ascending: the nodes that begin to hold ranks, admitted or not.
   std::uint64_t keeper = 0;    // Of its casting vote.
+  bool keeps_needed_nodes = false;  // For good, once a map has had it. See grid/needed_nodes.hpp.
 
   auto fields() {
-    return std::tie(epoch, origin, dead, cuts, rates, admitted, verdicts, moves, takers, keeper);
+    return std::tie(epoch, origin, dead, cuts, rates, admitted, verdicts, moves, takers, keeper,
+                    keeps_needed_nodes);
   }
 };
 
@@ -102,11 +104,12 @@ struct Stalled {
   std::vector<NodeId> unreached;  // All that did not answer. The way to the missing may lie there.
   bool tries_held_links = false;  // So nobody counts as out of reach yet.
   bool restarts_wait = false;     // Some of the missing were in reach a moment ago.
-  bool some_are_behind_others = false;  // See Assessment for these two.
+  bool some_are_behind_others = false;  // See Assessment for these three.
   bool is_tied = false;
+  bool awaits_repair = false;
   auto fields() {
     return std::tie(missing, members, has_quorum, unreached, tries_held_links, restarts_wait,
-                    some_are_behind_others, is_tied);
+                    some_are_behind_others, is_tied, awaits_repair);
   }
 };
 // From a child of the leader, which has waited out the timeout for all that are missing. The

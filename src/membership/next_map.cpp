@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "grid/needed_nodes.hpp"
 #include "grid/paths.hpp"
 
 namespace gridcast::membership {
@@ -92,6 +93,18 @@ bool is_quorum(const Map& last, const Findings& findings, bool is_tied) {
   return twice_the_voters > last.live_count() || (is_tied && findings.has_casting_vote);
 }
 
+// A process that has only just started may have yet to hear from its neighbours.
+bool awaits_repair(const Map& last, const Findings& findings, const Map& answered,
+                   const std::vector<NodeId>& missing) {
+  if (answered.dead_nodes().size() <= last.holders().spares().size()) return false;
+  std::vector<bool> is_beside_a_member(last.shape().size());
+  for (const NodeId member : findings.members) {
+    for (const NodeId neighbour : last.around(member)) is_beside_a_member[index(neighbour)] = true;
+  }
+  const auto may_be_cut_off = [&](NodeId node) { return !is_beside_a_member[index(node)]; };
+  return std::ranges::any_of(missing, may_be_cut_off) && is_needed(last, answered.live_nodes());
+}
+
 }  // namespace
 
 Share own_share(Link link, Share measured, const Rates& rates) {
@@ -100,7 +113,8 @@ Share own_share(Link link, Share measured, const Rates& rates) {
 }
 
 Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
-                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes) {
+                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes,
+                  bool keeps_needed_nodes) {
   const Shape& shape = last.shape();
   const Map answered = those_who_answered(shape, findings);
   const bool is_first = last_epoch == Epoch{};
@@ -141,8 +155,11 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
                                           : std::ranges::all_of(last.around(node), is_unreached);
   });
   assessment.is_tied = is_tied(last, findings, answered);
+  assessment.awaits_repair =
+      keeps_needed_nodes && awaits_repair(last, findings, answered, assessment.missing);
   assessment.has_quorum =
-      is_first ? assessment.missing.empty() : is_quorum(last, findings, assessment.is_tied);
+      is_first ? assessment.missing.empty()
+               : is_quorum(last, findings, assessment.is_tied) && !assessment.awaits_repair;
   return assessment;
 }
 

@@ -17,11 +17,15 @@ struct Assessment {
   // A missing node may be well, and lie behind one that is not. Its links to the nodes that did
   // answer are cut in the map, or have fallen by no known fault of its own.
   bool some_are_behind_others = false;
+  // Those who answered are needed, but too few for the ranks, and the rest may only be cut off. So
+  // they have no quorum, and no timeout (grid/needed_nodes.hpp).
+  bool awaits_repair = false;
 };
 
 // A node that was left out within the timeout may have been the way to its neighbours until then.
 Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
-                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes);
+                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes,
+                  bool keeps_needed_nodes = false);
 
 // Whether some nodes did not answer, and every link to them is said to be gone. While one is only
 // silent, a paused node may lie beyond it, and be the way to all the others.

@@ -128,6 +128,8 @@ class Listener {
         return fmt::format("evicted: left out of map {}", epoch);
       case EventKind::no_majority:
         return fmt::format("waited for a majority of map {}", epoch);
+      case EventKind::cut_in_two:
+        return fmt::format("waited for a repair, since map {} was cut in two", epoch);
       case EventKind::isolated:
         return "isolated: no majority came in time";
       default:

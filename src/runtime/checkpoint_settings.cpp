@@ -62,6 +62,7 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
     if (settings.stop_signal != 0)
       throw std::invalid_argument("stop-signal: only a job with checkpoints on `disk` can stop so");
     return {.racks = settings.racks,
+            .near_partners = settings.near_partners,
             .timing = timing,
             .launcher_knows_of_one = knows_of_one,
             .on_restored = on_restored};

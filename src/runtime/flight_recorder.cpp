@@ -67,8 +67,9 @@ void FlightRecorder::observe(const Event& event) {
   // A lost link may be all that this node ever sees of a fault that ends the job.
   const bool lost_link = event.kind == EventKind::link_down && event.epoch > Epoch{0};
   if (!leaving_ && (lost_link || event.kind == EventKind::link_distrusted)) save();
-  if (event.kind == EventKind::no_majority || event.kind == EventKind::slow_rank ||
-      event.kind == EventKind::behind || event.kind == EventKind::freed)
+  if (event.kind == EventKind::no_majority || event.kind == EventKind::cut_in_two ||
+      event.kind == EventKind::slow_rank || event.kind == EventKind::behind ||
+      event.kind == EventKind::freed)
     save();
   if (event.kind == EventKind::evicted || event.kind == EventKind::isolated ||
       event.kind == EventKind::moved || event.kind == EventKind::hung_rank)
@@ -119,6 +120,12 @@ void FlightRecorder::log_event(const Event& event) {
       return log_.warning(fmt::format(
           "calls wait for a majority: only {} of the {} nodes of map {} are in reach, and the rest "
           "are paused, cut off or dead; this node waits for them until `isolation-timeout`",
+          event.number, event.detail, epoch));
+    case EventKind::cut_in_two:
+      return log_.warning(fmt::format(
+          "calls wait for a repair: only {} of the {} nodes of map {} are in reach, which are too "
+          "few for the ranks. Restart the nodes that have died, and leave those running that they "
+          "cut off, since the checkpoint needs them",
           event.number, event.detail, epoch));
     case EventKind::isolated:
       return log_.warning(fmt::format(

@@ -21,6 +21,7 @@ inline engine::NodeConfig config_of(const config::Settings& settings) {
           .machines = settings.machines,
           .allows_rounds = settings.allows_rounds,
           .keeps_checkpoints = settings.keeps_checkpoints,
+          .near_partners = settings.near_partners,
           .compresses = settings.compresses(),
           .record_bytes = settings.record_bytes};
 }

@@ -37,6 +37,7 @@ Incarnation::Incarnation(SimContext& context, NodeId node, int number)
     const Rank rank = context.setup.ranks().number({node, slot});
     ranks_.push_back(
         std::make_shared<RankProcess>(*this, context.clock, slot, rank, context.program));
+    ranks_.back()->checkpoints.near_partners = context.setup.near_partners;
     ranks_.back()->start();
   }
 }
@@ -222,6 +223,7 @@ void Incarnation::attach() {
                                    .algorithms = setup.algorithms,
                                    .placement = setup.placement,
                                    .keeps_checkpoints = setup.keeps_checkpoints,
+                                   .near_partners = setup.near_partners,
                                    .compresses = setup.compresses,
                                    .record_bytes = setup.record_bytes,
                                    .merges_wake_ups = setup.merges_wake_ups,

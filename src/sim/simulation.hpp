@@ -38,6 +38,7 @@ struct Setup {
   std::map<Collective, std::string> algorithms;
   Placement placement;
   bool keeps_checkpoints = false;
+  bool near_partners = false;  // See grid/needed_nodes.hpp.
   // Gains what the data allows, with no CPU time charged. Off so that figures are the schedule's.
   // Turn it on where the data means something. See journal/decisions/coding.md.
   bool compresses = false;

@@ -326,6 +326,7 @@ void Workload::take_grid(const config::Settings& settings) {
   }
   forwarding = settings.forwarding;
   speed = {settings.speed.bytes_per_second / static_cast<double>(scale), settings.speed.latency};
+  near_partners = settings.near_partners;
   record_bytes = settings.record_bytes / scale;
   placement = settings.placement.scaled_down(static_cast<double>(scale));
   placement_given = settings.placement_given;

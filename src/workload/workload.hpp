@@ -43,6 +43,7 @@ struct Workload {
   bool shared_buffers = false;
   bool compresses = false;  // Only if it names data, unless a setting says.
   std::size_t record_bytes = 0;
+  bool near_partners = false;
   std::vector<WorkloadStep> steps;  // Those of a loop stand in its place.
   std::vector<StepLoop> loops;
   std::vector<ScheduledFault> faults;

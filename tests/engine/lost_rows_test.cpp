@@ -66,23 +66,64 @@ TEST(ALostRowOrColumn, GoesWholeToTheSpareOneOfItsKind) {
   });
 }
 
-TEST(ALostRowOrColumn, LeavesACheckpointThatOutlivesAnyFurtherFaultInAnyOrder) {
+// Each fault's endings, with the pieces that it cuts off and that no repair elsewhere could
+// replace.
+FaultEndings with_needed_pieces(const Job& job) {
+  const Nodes live = set_of(job.map.live_nodes());
+  const auto grown = [&](Nodes piece) {
+    for (Nodes rest = piece; rest != 0; rest &= rest - 1) {
+      for (const Direction link : kDirections)
+        piece |= bit(job.map.shape().neighbour(node_id(std::countr_zero(rest)), link).value());
+    }
+    return piece;
+  };
+  const FaultEndings without = job.in_any_order();
+  FaultEndings endings;
+  for (const Nodes lost : job.faults()) {
+    std::vector<Nodes> pieces;
+    Nodes needed = 0;
+    for (Nodes rest = live & ~lost; rest != 0; rest &= ~pieces.back()) {
+      Nodes& piece = pieces.emplace_back(lowest(rest));
+      while ((grown(piece) & rest) != piece) piece = grown(piece) & rest;
+      if (std::cmp_greater(std::popcount(grown(piece)), job.map.holders().spares().size()))
+        needed |= piece;
+    }
+    for (const Nodes piece : pieces) {
+      if (without.contains(piece)) endings.insert(piece | needed);
+    }
+    if (without.contains(live & ~lost)) endings.insert(live & ~lost);
+  }
+  return endings;
+}
+
+// Returns how many jobs went on.
+int expect_safe_partners(bool keeps_needed_nodes) {
   int jobs = 0;
   for_each_loss([&](const Job& job, Line /*lost*/, bool /*has_its_spares*/) {
     if (!job.map.unheld_homes().empty()) return;  // It waits for a repair, and saves nothing.
     ++jobs;
     const RankTable ranks(job.map, 1);
     const std::vector<Nodes> holders = job.holders();
-    const std::vector<Rank> partners = choose_partners(ranks, job.domains());
+    FailureDomains domains = job.domains();
+    domains.may_keep_needed_nodes = keeps_needed_nodes;
+    const std::vector<Rank> partners = choose_partners(ranks, domains);
     std::vector<Nodes> keepers = holders;
     for (Rank rank = 0; rank < ranks.size(); ++rank) keepers[rank] |= holders[partners[rank]];
-    for (const auto [of, keeper] : choose_second_partners(ranks, job.domains(), partners))
+    for (const auto [of, keeper] : choose_second_partners(ranks, domains, partners))
       keepers[of] |= holders[keeper];
-    const FaultEndings endings = job.in_any_order();
+    const FaultEndings endings = keeps_needed_nodes ? with_needed_pieces(job) : job.in_any_order();
     for (Rank rank = 0; rank < ranks.size(); ++rank)
       ASSERT_TRUE(outlives(keepers[rank], endings)) << job << ": rank " << rank;
   });
-  EXPECT_GT(jobs, 250);
+  return jobs;
+}
+
+TEST(ALostRowOrColumn, LeavesACheckpointThatOutlivesAnyFurtherFaultInAnyOrder) {
+  EXPECT_GT(expect_safe_partners(false), 250);
+}
+
+TEST(ALostRowOrColumn, DoesSoWithNearerPartnersIfNeededNodesAreKept) {
+  EXPECT_GT(expect_safe_partners(true), 250);
 }
 
 }  // namespace

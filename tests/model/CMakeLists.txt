@@ -77,7 +77,11 @@ if(SPIN)
     add_test(NAME model.AMessageKeepsItsRulesAsMembersChange.${case}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model messages ${case}+changes 1)
   endforeach()
-  foreach(model holders replay replayed_batch replayed_messages withdrawn_save told_again messages)
+  foreach(spares 1 3)
+    add_test(NAME model.ATorusThatIsCutInTwoKeepsItsCheckpoint.${spares}
+             COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model cut_offs 9 ${spares})
+  endforeach()
+  foreach(model cut_offs holders replay replayed_batch replayed_messages withdrawn_save told_again messages)
     add_test(NAME model.FindsEachPlantedBug.${model}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
   endforeach()

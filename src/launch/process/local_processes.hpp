@@ -96,7 +96,8 @@ class LocalProcesses {
   void follow_the_map(bool on);
   // By the latest map that they have given since. False for no nodes.
   bool job_goes_on_without(const std::vector<NodeId>& nodes) const;
-  std::size_t nodes_out_of_the_map() const { return out_of_the_map_.size(); }  // Likewise.
+  // Likewise, or else those that it cannot reach if it has been cut in two.
+  std::size_t nodes_out_of_the_map() const { return std::max(out_of_the_map_.size(), unreached_); }
   // A few times a second.
   void tend(bool job_finishing, bool job_has_ends);
 
@@ -186,6 +187,7 @@ class LocalProcesses {
   Time learn_settings_at_{};
   std::optional<Deserter> deserter_;
   std::set<NodeId> out_of_the_map_;
+  std::size_t unreached_ = 0;
   bool has_only_bystanders_ = false;
   bool follows_the_map_ = false;
   bool expects_kills_ = false;

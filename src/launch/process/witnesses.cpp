@@ -39,11 +39,22 @@ std::set<NodeId> dead_in_latest_map(const std::vector<bootstrap::AdminReply>& re
   return dead;
 }
 
+std::size_t unreached_until_repair(const std::vector<bootstrap::AdminReply>& replies) {
+  std::size_t least = 0;
+  for (const bootstrap::AdminReply& reply : replies) {
+    const std::size_t count = reply.status ? reply.status->unreached_until_repair : 0;
+    if (count != 0 && (least == 0 || count < least)) least = count;
+  }
+  return least;
+}
+
 }  // namespace
 
 void LocalProcesses::follow_the_map(bool on) {
   follows_the_map_ = on;
-  if (!on) out_of_the_map_.clear();
+  if (on) return;
+  out_of_the_map_.clear();
+  unreached_ = 0;
 }
 
 bool LocalProcesses::job_goes_on_without(const std::vector<NodeId>& nodes) const {
@@ -102,6 +113,7 @@ void LocalProcesses::ask_witnesses() {
     has_only_bystanders_ =
         std::ranges::none_of(replies, can_witness) && std::ranges::any_of(replies, is_member);
     out_of_the_map_ = follows_the_map_ ? dead_in_latest_map(replies) : std::set<NodeId>();
+    unreached_ = follows_the_map_ ? unreached_until_repair(replies) : 0;
     for (auto& [number, node] : nodes_) {
       const auto says_so = [dead = number](const bootstrap::AdminReply& reply) {
         return can_witness(reply) && misses(*reply.status, dead);
