@@ -76,7 +76,7 @@ class CheckpointSteps {
 
   Request start_save_of_any_size();
   template <class Spell>
-  Request step(const char* name, Spell spell);
+  Request step(const char* name, Spell spell, const Amend& amend = {});
   bool is_world() const { return handle_.identity().id == engine::CommunicatorId::world; }
   bool is_side() const { return handle_.identity().id == engine::CommunicatorId::side; }
   bool uses_disks() const { return store_.settings.uses_disks(); }
@@ -166,6 +166,7 @@ class CheckpointSteps {
   Outcome hand_over(const std::vector<Petition>& petitions, Outcome saved);
   Outcome choose_movers(const std::vector<Petition>& petitions, std::vector<NodeInMove>& nodes);
   Outcome entrust(const std::vector<NodeInMove>& nodes);
+  StepSequence take_images_sent_home(std::vector<Rank> at_home);
   RankTable present_ranks() const;
   Map present_map();
 
@@ -197,12 +198,15 @@ class CheckpointSteps {
 };
 
 template <class Spell>
-Request CheckpointSteps::step(const char* name, Spell spell) {
-  return post_step(handle_, whole_, name, [&](PendingCall& pending) {
-    check_call();
-    pattern_ = {};
-    return spell(pending);
-  });
+Request CheckpointSteps::step(const char* name, Spell spell, const Amend& amend) {
+  return post_step(
+      handle_, whole_, name,
+      [&](PendingCall& pending) {
+        check_call();
+        pattern_ = {};
+        return spell(pending);
+      },
+      amend);
 }
 
 }  // namespace gridcast::checkpoint

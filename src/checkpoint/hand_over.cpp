@@ -7,6 +7,7 @@
 //   movers   broadcast  rank 0 chooses the nodes that go (grid/movers.hpp), and tells its map
 //   entrust  exchange   each image that a mover holds is copied to a stand-in, by its other holder.
 //                       So is each that is unsafe on the map without the movers.
+//                       If the move will be replayed, movers also send their own images home.
 //   move     barrier    the movers' nodes leave instead, so this fails with `restore_needed`.
 //                       It succeeds if all of them have declined, or must stay.
 //
@@ -17,11 +18,35 @@
 // 2. A third copy is dropped with its checkpoint, or by a restore that finds the second safe.
 // 3. Every rank goes on from restore(), as the newcomer must. None returns from the save to a place
 //    in its program that the newcomer will not pass.
+//
+// A home keeps those images only to spare its ranks their fetch. They count as no copy, and are
+// used only if they are of the confirmed checkpoint. tests/model/sent_home.pml checks that.
 #include <algorithm>
 
 #include "checkpoint/checkpoint_steps.hpp"
 
 namespace gridcast::checkpoint {
+namespace {
+
+// Empty if no mover has ranks of another home. A mover has no part in the third copies.
+std::vector<engine::RankTrade> with_images_for_homes(const std::vector<ThirdCopy>& copies,
+                                                     const std::vector<NodeId>& movers,
+                                                     const RankTable& ranks,
+                                                     const std::vector<std::size_t>& sizes) {
+  std::vector<engine::RankTrade> deliveries;
+  for (const NodeId mover : movers) {
+    const std::optional<NodeId> home = ranks.holders().home_held_by(mover);
+    for (engine::Slot slot = 0; home && home != mover && slot < ranks.per_node(); ++slot) {
+      const Rank rank = ranks.rank_from(*home, slot);
+      deliveries.push_back({rank, rank, sizes[rank]});
+    }
+  }
+  if (deliveries.empty()) return {};
+  for (const auto& [of, from, to] : copies) deliveries.push_back({from, to, sizes[of]});
+  return deliveries;
+}
+
+}  // namespace
 
 RankTable CheckpointSteps::present_ranks() const {
   const RankTable& homes = handle_.identity().homes;
@@ -79,7 +104,10 @@ Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outco
   outcome = request.wait();
   if (Access::report(outcome).was_withdrawn) {
     disk_.reset();  // The newcomer goes on after this call, so no further step may follow.
-    if (session_.serve_replay([] { return false; })) return put_off(outcome);
+    session_.under_lock([this] { store_.replay.is_moving = true; });
+    const bool was_replayed = session_.serve_replay([] { return false; });
+    session_.under_lock([this] { store_.replay.is_moving = false; });
+    if (was_replayed) return put_off(outcome);
     dismiss(outcome);
     request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
     outcome = request.wait();
@@ -119,6 +147,7 @@ Outcome CheckpointSteps::choose_movers(const std::vector<Petition>& petitions,
 // The draft is not in use, so this needs no memory beyond a save's.
 Outcome CheckpointSteps::entrust(const std::vector<NodeInMove>& nodes) {
   CheckpointShare& draft = store_.draft;
+  std::vector<engine::RankTrade> deliveries;
   const auto spell = [&](PendingCall& /*pending*/) {
     const RankTable ranks = present_ranks();
     Map map(ranks.shape());
@@ -145,6 +174,14 @@ Outcome CheckpointSteps::entrust(const std::vector<NodeInMove>& nodes) {
       if (copy.from == self_) pattern_.sends.push_back({copy.to, size});
       if (copy.from == self_) going.push_back({copy.of, size});
     }
+    if (base_ && !copies.empty())
+      deliveries = with_images_for_homes(copies, movers, ranks, store_.sizes);
+    const auto goes_home = [this](const auto& it) { return it.from == self_ && it.to == self_; };
+    if (!deliveries.empty()) pattern_.name.clear();
+    if (std::ranges::any_of(deliveries, goes_home)) {
+      pattern_.sends = {{self_, store_.sizes[self_]}};
+      return exchange(store_.confirmed.own.bytes(), {});
+    }
     if (!coming.empty()) draft.own.make_room_for(coming, memory_);
     if (!going.empty()) draft.copies.make_room_for(going, memory_);
     for (const auto& [rank, size] : going) {
@@ -154,9 +191,31 @@ Outcome CheckpointSteps::entrust(const std::vector<NodeInMove>& nodes) {
     return exchange(going.empty() ? std::span<std::byte>() : draft.copies.bytes(),
                     coming.empty() ? std::span<std::byte>() : draft.own.bytes());
   };
-  Outcome outcome = step("entrust", spell).wait();
+  Outcome outcome = step("entrust", spell, [&](engine::CollectiveArgs& call) {
+                      call.deliveries = deliveries;
+                    }).wait();
   if (!failed(outcome) && !pattern_.receives.empty()) std::swap(store_.confirmed.escrow, draft.own);
   return outcome;
+}
+
+// A step of a replay. Each of these ranks sends its image to itself, from what its node has kept.
+StepSequence CheckpointSteps::take_images_sent_home(std::vector<Rank> at_home) {
+  const bool is_at_home = std::ranges::binary_search(at_home, self_);
+  const auto spell = [&](PendingCall& /*pending*/) {
+    if (!is_at_home) return exchange({}, {});
+    pattern_.sends = pattern_.receives = {{self_, holdings_[self_].size}};
+    store_.draft.own.make_room_for(pattern_.receives, memory_);
+    store_.draft.copies.make_room_for(pattern_.sends, memory_);  // It is never read.
+    return exchange(store_.draft.copies.bytes(), store_.draft.own.bytes());
+  };
+  Request request = step("at home", spell, [&](engine::CollectiveArgs& call) {
+    call.sends_heard_images = is_at_home;
+  });
+  Outcome outcome = co_await request;
+  if (failed(outcome)) co_return outcome;
+  if (is_at_home) std::swap(store_.confirmed.own, store_.draft.own);
+  for (const Rank rank : at_home) holdings_[rank].has_own = 1;
+  co_return outcome;
 }
 
 }  // namespace gridcast::checkpoint

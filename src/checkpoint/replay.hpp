@@ -8,6 +8,7 @@
 //   tally      allreduce  who keeps whose digests, and how many bytes each has for each newcomer
 //   records    exchange   newcomers get the record's calls, their digests and their blocks, and a
 //                         batch's short results. Keepers get the digests that they lack.
+//   at home    exchange   only if ranks have gone home: their node gives them their images
 //   fetch      exchange   as in a restore. A newcomer's restore() returns after this, and its
 //                         program goes through the record (replayer.hpp).
 //   remake     exchange   as in a restore, but it writes no state and closes no name
@@ -70,6 +71,7 @@ class Replay final : public client::ReplayLayer {
   Sequence base = 0;
   bool wants_base = true;  // No begin_timestep() has saved since the last restore.
   bool is_saving = false;  // This rank waits to make a begin_timestep()'s save again.
+  bool is_moving = false;  // It waits at the end of one, for ranks that move.
   Newcomer newcomer = Newcomer::no;
   std::optional<Replayer> replayer;
   std::int64_t takeovers = 0;

@@ -27,6 +27,12 @@ StepSequence ReplaySteps::until_remade(CommHandle& side,
   if (!failed(outcome)) outcome = co_await tally;
   StepSequence records = steps.trade_records();
   if (!failed(outcome)) outcome = co_await records;
+  if (const std::vector<Rank> ranks =
+          failed(outcome) ? std::vector<Rank>() : steps.those_with_images_at_home();
+      !ranks.empty()) {
+    StepSequence at_home = steps.images_.take_images_sent_home(ranks);
+    outcome = co_await at_home;
+  }
   StepSequence fetches = steps.images_.fetch_lost_images();
   if (!failed(outcome)) outcome = co_await fetches;
   if (failed(outcome)) co_return outcome;
@@ -74,8 +80,13 @@ StepSequence ReplaySteps::tally() {
 }
 
 std::vector<std::uint64_t> ReplaySteps::own_tally() {
-  std::vector<std::uint64_t> own(word_of(first_newcomer + newcomers_.size(), 0));
-  if (std::ranges::binary_search(newcomers_, self_)) return own;
+  std::vector<std::uint64_t> own(word_of(first_newcomer + newcomers_.size(), 0) +
+                                 newcomers_.size());
+  if (const auto found = std::ranges::find(newcomers_, self_); found != newcomers_.end()) {
+    const Sequence save = store_.confirmed.save;
+    own.end()[found - newcomers_.end()] = save != 0 && news_.images_from >= save ? 1 : 0;
+    return own;
+  }
   const engine::Moment moment = session_.moment();
   session_.under_lock([&] {
     const ReplayRecord& record = replay_.record;
@@ -83,6 +94,7 @@ std::vector<std::uint64_t> ReplaySteps::own_tally() {
     own[word_of(bytes_of_calls, self_)] = calls_.size();
     own[digests] = record.count_digests();
     own[is_saving] = replay_.is_saving ? 1 : 0;
+    own[is_moving] = replay_.is_moving ? 1 : 0;
     own[last_save] = moment.save;
     own[last_restore] = moment.restore;
     own[takeovers] = static_cast<std::uint64_t>(replay_.takeovers);
@@ -99,6 +111,14 @@ std::vector<std::uint64_t> ReplaySteps::own_tally() {
     for (const auto result : blocks_for(kEveryRank)) own[bytes_of_results] += result.size();
   });
   return own;
+}
+
+std::vector<Rank> ReplaySteps::those_with_images_at_home() const {
+  std::vector<Rank> ranks;
+  for (auto word = tally_.end() - std::ssize(newcomers_); const Rank newcomer : newcomers_) {
+    if (*word++ != 0) ranks.push_back(newcomer);
+  }
+  return ranks;
 }
 
 // Those that this rank sends or receives.
@@ -202,8 +222,10 @@ void ReplaySteps::take_records(const std::vector<Message>& received, const Image
   if (!is_newcomer || !record.why_spoilt().empty()) return;
   replay_.base = record.calls().front().sequence;
   replay_.takeovers = static_cast<std::int64_t>(tally_[takeovers]);
-  const Replayer::Front front{
-      news_.next, {tally_[last_save], tally_[last_restore]}, tally_[is_saving] != 0};
+  const Replayer::Front front{news_.next,
+                              {tally_[last_save], tally_[last_restore]},
+                              tally_[is_saving] != 0,
+                              tally_[is_moving] != 0};
   replay_.replayer.emplace(record, memory_, std::move(fetched), front);
 }
 

@@ -15,10 +15,12 @@ class ReplaySteps {
   // The tally is the maximum of each word over all ranks. It has these, and then rows with a word
   // for each rank. The first row has 1 + the rank that keeps its digests, and the second the bytes
   // of its record's calls. Each newcomer has a further row, with the bytes of the blocks that the
-  // rank has sent it.
+  // rank has sent it. Last comes a word for each newcomer: whether its node has been sent its image
+  // (hand_over.cpp).
   enum Word : std::uint8_t {
     digests,
     is_saving,
+    is_moving,
     last_save,
     last_restore,
     takeovers,
@@ -46,6 +48,7 @@ class ReplaySteps {
   Rank keeper_of(Rank rank) const {
     return static_cast<Rank>(tally_[word_of(its_keeper, rank)]) - 1;
   }
+  std::vector<Rank> those_with_images_at_home() const;
   StepSequence trade_records();
   std::vector<Message> messages();
   std::vector<std::span<const std::byte>> blocks_for(Rank rank) const;

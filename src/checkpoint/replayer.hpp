@@ -19,6 +19,7 @@ class Replayer {
     Sequence open = 0;  // The number of their open call.
     engine::Moment moment;
     bool is_saving = false;  // Their last begin_timestep() has yet to make its save.
+    bool is_moving = false;  // They wait at its end, and so have yet to compute.
   };
 
   Replayer(ReplayRecord& record, ImageMemory& memory, Fetched fetched, Front front)

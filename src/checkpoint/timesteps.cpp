@@ -217,6 +217,7 @@ std::optional<Outcome> CheckpointSteps::begin_timestep_again() {
   const auto report = std::make_shared<OutcomeData>(
       OutcomeData{.identity = handle_.status->identity, .collective = whole_, .saved = is_at_base});
   bool is_saving = false;
+  bool is_moving = false;
   session_.under_lock([&] {
     look();  // Another thread may have heard of the era's end.
     if (!is_due) return;
@@ -225,11 +226,14 @@ std::optional<Outcome> CheckpointSteps::begin_timestep_again() {
     report->members = handle_.status->members;
     replay.replayer->pass_timestep(*handle_.status);
     is_saving = !replay.replayer->has_calls_left() && replay.replayer->front().is_saving;
+    is_moving = !replay.replayer->has_calls_left() && replay.replayer->front().is_moving;
     replay.is_recording = true;
     replay.wants_base = false;
     replay.note_progress_of_newcomer();
   });
   if (!is_due) return std::nullopt;
+  // Otherwise the others would begin to compute only once this rank had finished.
+  if (is_moving && !is_saving) session_.serve_replay([] { return false; });
   if (!is_saving) return Access::outcome(report);
   pack_if_threads_run_on();
   return save_through_replays(std::nullopt);

@@ -14,7 +14,7 @@ struct AnnouncedCall {
 
   auto fields() {
     return std::tie(call.sequence, call.place, call.collective, call.element, call.op, call.root,
-                    call.count, call.counts, call.recorded, earlier_plans);
+                    call.count, call.counts, call.recorded, call.deliveries, earlier_plans);
   }
 };
 

@@ -1,5 +1,6 @@
 #include "engine/attempt.hpp"
 
+#include "engine/deliveries.hpp"
 #include "engine/roles.hpp"
 
 namespace gridcast::engine {
@@ -54,6 +55,7 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
 
 void Attempt::open(std::span<const LocalCall> calls) {
   const CollectiveArgs& call = *calls.front().issue;
+  if (!call.deliveries.empty()) trades_ = trades_of_deliveries(call, *view_.rank_map);
   if (has_messages(call.collective) && !trades_) {
     census_ = std::make_unique<Census>(waves_, calls);
     awaits_census_ = true;
@@ -73,8 +75,10 @@ void Attempt::open_trades(std::span<const LocalCall> calls) {
     trades_ = census_ ? layout.completed(census_->findings().value().trades)
                       : layout.without_census(*view_.rank_map, call);
   }
-  layout.interleave_own_trade(calls);
-  open_transfer(call, Buffers(layout, trades_, calls, waves_.context.host));
+  if (!call.sends_heard_images) layout.interleave_own_trade(calls);
+  Buffers buffers(layout, trades_, calls, waves_.context.host);
+  if (call.sends_heard_images) buffers.take_input_from(waves_.context.heard.images());
+  open_transfer(call, std::move(buffers));
 }
 
 void Attempt::open_transfer(const CollectiveArgs& call, Buffers buffers) {

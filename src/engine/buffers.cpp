@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/invariant.hpp"
+#include "engine/heard_results.hpp"
 #include "engine/input_copy.hpp"
 #include "engine/message_layout.hpp"
 #include "engine/problem.hpp"
@@ -80,6 +81,16 @@ Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades
   };
   map(inputs_.emplace_back(), layout.sends);
   map(outputs_.emplace_back(), layout.receives);
+  measure_output();
+}
+
+Buffers::Buffers(const LocalCall& call, std::shared_ptr<const plan::Trades> trades, NodeId listener,
+                 HeardResult& result)
+    : memory_(result), first_(call) {
+  plan::Problem problem = problem_of(*call.issue, std::move(trades), 1);
+  problem.listeners = {listener};
+  problem_ = std::make_shared<plan::Problem>(std::move(problem));
+  extend(outputs_.emplace_back(), {{0, result.size()}, call.slot, HeardResult::kAddress});
   measure_output();
 }
 
@@ -189,6 +200,7 @@ Payload Buffers::read(const Mapping& mapping, Range range) {
 }
 
 Payload Buffers::read_input(Range range) {
+  if (heard_input_) return heard_input_->read(0, HeardResult::kAddress + range.offset, range.size);
   GRIDCAST_ASSERT(!inputs_.empty());
   Payload value = read(inputs_.front(), range);
   for (std::size_t i = 1; i < inputs_.size(); ++i) {
@@ -284,6 +296,7 @@ std::size_t Buffers::fetches_of_input() const {
 }
 
 std::vector<Combined> Buffers::fetch_input(Range range) {
+  if (heard_input_) return {std::make_shared<std::optional<Payload>>(read_input(range))};
   if (fetches_of_input() == 1) return {fetch(inputs_, range, Staging::Source::input)};
   std::vector<Combined> each;
   each.reserve(inputs_.size());

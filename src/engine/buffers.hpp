@@ -6,6 +6,7 @@
 
 namespace gridcast::engine {
 
+class HeardResult;
 struct MessageLayout;
 
 // In the plan's vector, blocks lie in the order of their nodes, and absent ranks have none.
@@ -18,6 +19,9 @@ class Buffers {
   // For an exchange or an all-to-all.
   Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades> trades,
           std::span<const LocalCall> calls, Host& host);
+  // For a listener that is sent the result in an exchange.
+  Buffers(const LocalCall& call, std::shared_ptr<const plan::Trades> trades, NodeId listener,
+          HeardResult& result);
   // For one end of a message's body.
   Buffers(const LocalCall& call, Memory& memory);
   // Bytes of the node's own, which are both the input and the output.
@@ -30,6 +34,7 @@ class Buffers {
   const plan::Problem& problem() const { return *problem_; }
   const std::shared_ptr<const plan::Problem>& shared_problem() const { return problem_; }
 
+  void take_input_from(std::shared_ptr<HeardResult> heard) { heard_input_ = std::move(heard); }
   // For a reduction, the inputs of the node's ranks, combined in rank order.
   Payload read_input(plan::Range range);
   Payload read_output(plan::Range range);
@@ -78,6 +83,7 @@ class Buffers {
   LocalCall first_;
   std::shared_ptr<const plan::Problem> problem_;
   std::vector<Mapping> inputs_;
+  std::shared_ptr<HeardResult> heard_input_;  // In place of those.
   std::vector<Mapping> outputs_;
   std::size_t output_size_ = 0;  // Of the first.
   std::vector<std::pair<Slot, InputCopy*>> input_copies_;

@@ -102,6 +102,14 @@ struct PeerMessage {
 };
 using Messages = std::vector<PeerMessage>;
 
+struct RankTrade {
+  Rank from = 0;
+  Rank to = 0;
+  std::size_t count = 0;  // Never 0.
+
+  auto fields() { return std::tie(from, to, count); }
+};
+
 // Where a rank is among its saves and restores. Each is known by the number of its last step on the
 // world, plus 1, so that 0 stands for none. See register.hpp.
 struct Moment {
@@ -180,7 +188,9 @@ struct CollectiveArgs {
   bool is_redo = false;
   ReplayNumber replay = 0;  // Of a side call.
   bool frees_world = false;
-  MailCount mail;  // Of a save's first step.
+  std::vector<RankTrade> deliveries;  // See deliveries.hpp.
+  bool sends_heard_images = false;    // An exchange's input is what those brought to this node.
+  MailCount mail;                     // Of a save's first step.
   // An `offer` or a `matched`, which the node sends. The call is then on kBodies, its `sequence` is
   // one that this process has never used there, and it lends `body->size` bytes as its `input` or
   // its `output`. Such calls end in any order. The end of their life ends them, after NewLife.
@@ -195,8 +205,8 @@ struct CollectiveArgs {
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
                     was_overlooked, due_change, is_request, outer_batch, ends_job, stored_names,
-                    declares_replay, recorded, is_recall, is_redo, replay, frees_world, mail, body,
-                    shares_result, clears_gaps);
+                    declares_replay, recorded, is_recall, is_redo, replay, frees_world, deliveries,
+                    sends_heard_images, mail, body, shares_result, clears_gaps);
   }
   bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
@@ -371,13 +381,16 @@ struct NewEra {
 // The world is held (replay.hpp). A newcomer gets this after NewEra, and before Admitted.
 struct TakeoverNews {
   ReplayNumber replay = 0;
-  Sequence next = 0;              // The world's open number. All earlier ones are decided.
-  std::uint64_t successes = 0;    // The world's, so far.
-  std::optional<Sequence> since;  // From which this node has heard every shared result.
-  RankList taken_over;            // By this decision.
-  NewEra places;                  // Where ranks now are. Its number is the present era's.
+  Sequence next = 0;                    // The world's open number. All earlier ones are decided.
+  std::uint64_t successes = 0;          // The world's, so far.
+  std::optional<Sequence> since;        // From which this node has heard every shared result.
+  std::optional<Sequence> images_from;  // The call that brought it its own ranks' images.
+  RankList taken_over;                  // By this decision.
+  NewEra places;                        // Where ranks now are. Its number is the present era's.
 
-  auto fields() { return std::tie(replay, next, successes, since, taken_over, places); }
+  auto fields() {
+    return std::tie(replay, next, successes, since, images_from, taken_over, places);
+  }
 };
 
 // The node is out of the map, and the world was held. A rank may be waiting with no call open.

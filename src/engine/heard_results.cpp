@@ -61,6 +61,17 @@ void HeardResults::keep(CallPosition position, std::shared_ptr<HeardResult> resu
   drop_before(sequence + 1);
 }
 
+void HeardResults::keep_images(Sequence sequence, std::shared_ptr<HeardResult> images) {
+  if (images_) host_.free_aside(std::exchange(images_, {}));
+  if (images && images->size() > 0) images_ = std::move(images);
+  call_of_images_ = sequence;
+}
+
+std::shared_ptr<HeardResult> HeardResults::images() const {
+  GRIDCAST_ASSERT(images_);
+  return images_;
+}
+
 void HeardResults::free_before(CallPosition position) {
   while (!kept_.empty() && kept_.begin()->first < position) {
     auto oldest = kept_.extract(kept_.begin());
@@ -70,6 +81,7 @@ void HeardResults::free_before(CallPosition position) {
 }
 
 void HeardResults::drop_before(Sequence base) {
+  if (call_of_images_ < base) keep_images(0, nullptr);
   free_before({base, 0});
   since_ = std::max(since_, base);
 }

@@ -55,6 +55,12 @@ class HeardResults {
   std::shared_ptr<HeardResult> open(std::size_t size);
   // The call has committed. A call with no shared result needs neither this nor open().
   void keep(CallPosition position, std::shared_ptr<HeardResult> result);
+  // In place of that, for what deliveries have brought (deliveries.hpp). It stays in memory.
+  void keep_images(Sequence sequence, std::shared_ptr<HeardResult> images);
+  std::optional<Sequence> call_of_images() const {
+    return images_ ? std::optional(call_of_images_) : std::nullopt;
+  }
+  std::shared_ptr<HeardResult> images() const;
   // A checkpoint has been confirmed, whose begin_timestep() was the call `base`.
   void drop_before(Sequence base);
   // The node may miss a call, or the era has ended.
@@ -79,6 +85,8 @@ class HeardResults {
   std::size_t bound_;
   Host& host_;
   std::map<CallPosition, std::shared_ptr<HeardResult>> kept_;
+  std::shared_ptr<HeardResult> images_;
+  Sequence call_of_images_ = 0;
   Sequence since_ = kNothing;
   std::size_t bytes_ = 0;
   bool has_heard_any_ = false;  // Since it last forgot.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "engine/deliveries.hpp"
 #include "engine/problem.hpp"
 #include "engine/roles.hpp"
 #include "plan/taps.hpp"
@@ -10,7 +11,8 @@
 namespace gridcast::engine {
 namespace {
 
-std::size_t result_bytes(const CollectiveArgs& call, const RankMap& rank_map) {
+std::size_t result_bytes(const CollectiveArgs& call, const RankMap& rank_map, NodeId self) {
+  if (!call.deliveries.empty()) return bytes_delivered_to(self, call, rank_map);
   return has_blocks(call.collective) ? layout_of(call, rank_map)->offsets.back()
                                      : call.count * call.element;
 }
@@ -58,8 +60,12 @@ class Listening::Hearing final : Commit::Listener {
     commit.on_planned({.common = earlier_plans});
     if (ends_at_root(open.call.collective))
       commit.await_result_on(rank_map.node_of(open.call.root));
-    transfer_.emplace(waves_.context, view_, waves_.label, open.call,
-                      Buffers(rank_map, {&call, 1}, *open.result), resumption);
+    transfer_.emplace(
+        waves_.context, view_, waves_.label, open.call,
+        open.call.deliveries.empty()
+            ? Buffers(rank_map, {&call, 1}, *open.result)
+            : Buffers(call, trades_of_deliveries(open.call, rank_map), view_.self, *open.result),
+        resumption);
   }
 
   bool begin_if_planned() {
@@ -171,10 +177,11 @@ void Listening::begin_call(AnnouncedCall announced) {
   CollectiveArgs& call = announced.call;
   if (begun_under_ && begun_under_->first != position_of(call)) begun_under_.reset();
   if (!begun_under_) open_.reset();
-  context_.heard.drop_before(call.recorded.value().base);
+  if (call.recorded) context_.heard.drop_before(call.recorded->base);
   if (!open_) {
     call.output = HeardResult::kAddress;
-    std::shared_ptr<HeardResult> result = context_.heard.open(result_bytes(call, *view().rank_map));
+    std::shared_ptr<HeardResult> result =
+        context_.heard.open(result_bytes(call, *view().rank_map, context_.config.node));
     open_ = {std::move(call), std::move(result)};
   }
   if (!begun_under_) return hearing_->begin(*open_, nullptr, announced.earlier_plans);
@@ -185,7 +192,11 @@ void Listening::begin_call(AnnouncedCall announced) {
 void Listening::keep_result() {
   hearing_.reset();
   kept_below_ = open_.value().call.sequence + 1;
-  context_.heard.keep(position_of(open_->call), std::move(open_->result));
+  if (open_->call.deliveries.empty()) {
+    context_.heard.keep(position_of(open_->call), std::move(open_->result));
+  } else {
+    context_.heard.keep_images(open_->call.sequence, std::move(open_->result));
+  }
   drop_call();
 }
 

@@ -15,7 +15,7 @@ constexpr std::size_t kRecentPrograms = 32;
 std::uint64_t fingerprint(const CollectiveArgs& call) {
   return base::checksum_of_numbers(
       call.collective, call.type, call.element, call.op, call.root, call.count, call.split_by,
-      (call.place ? 1 : 0) + (call.recorded ? 2 : 0), call.signature,
+      (call.place ? 1 : 0) + (call.recorded ? 2 : 0) + 4 * call.deliveries.size(), call.signature,
       base::checksum(std::as_bytes(std::span(call.counts))), base::checksum(call.name));
 }
 

@@ -42,6 +42,7 @@ CallLayout lay_out(const CollectiveArgs& call, const RankMap& rank_map) {
 }  // namespace
 
 bool is_heard(const CollectiveArgs& call) {
+  if (!call.deliveries.empty()) return true;
   return call.recorded && plan::can_be_heard(call.collective) &&
          call.communicator == CommunicatorId::world && !call.recorded->is_kept_by_ranks &&
          call.refusal.empty() &&

@@ -69,12 +69,15 @@ void tell_ranks_of_replay(const NodeContext& context, const Opened& world,
       taken_over.push_back(context.ranks.rank_of({taker, slot}).value());
   }
   std::ranges::sort(taken_over);
-  tell_ranks(context, TakeoverNews{.replay = context.replay,
-                                   .next = world.next,
-                                   .successes = world.successes,
-                                   .since = context.heard.since(),
-                                   .taken_over = RankList(taken_over),
-                                   .places = places_on(map, context.config, context.era)});
+  const bool is_home = map.holders().home_held_by(context.config.node) == context.config.node;
+  tell_ranks(context,
+             TakeoverNews{.replay = context.replay,
+                          .next = world.next,
+                          .successes = world.successes,
+                          .since = context.heard.since(),
+                          .images_from = is_home ? context.heard.call_of_images() : std::nullopt,
+                          .taken_over = RankList(taken_over),
+                          .places = places_on(map, context.config, context.era)});
 }
 
 void tell_why_not_replayed(NodeContext& context, const Map& map, std::string_view why) {

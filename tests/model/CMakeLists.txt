@@ -81,7 +81,9 @@ if(SPIN)
     add_test(NAME model.ATorusThatIsCutInTwoKeepsItsCheckpoint.${spares}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model cut_offs 9 ${spares})
   endforeach()
-  foreach(model cut_offs holders replay replayed_batch replayed_messages withdrawn_save told_again messages)
+  add_test(NAME model.AHomeGivesItsRanksOnlyTheConfirmedImage
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model sent_home 3)
+  foreach(model cut_offs sent_home holders replay replayed_batch replayed_messages withdrawn_save told_again messages)
     add_test(NAME model.FindsEachPlantedBug.${model}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
   endforeach()
