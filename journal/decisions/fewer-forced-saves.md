@@ -41,6 +41,8 @@ In the simulator, by `benchmarks/replays day workloads/replay.toml --grid 4x5 --
 | All | 4 | 15 | 6.4 | 0 |
 | All, where it was 162 s and 20 hours | 24 | 96 | **19.7** | **333** |
 
+On real processes at full size, on 2x3 with no window, the spare kept seven timesteps and replayed a death in the eighth. With `TMPDIR` in memory, a save came after four.
+
 The simulator and scaled runs take the whole 6400 MB as given, divided by the scale. So they do not hold a newcomer's fetched blocks to 267 MB, which the target's 16 timesteps just keep within.
 
 **The benchmark changed too.** A repair's `seconds_lost` ran from the restart to the move, and so would have included the ordinary saves that it waited through. It now has only the save in which ranks go home.

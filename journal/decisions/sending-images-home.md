@@ -28,6 +28,7 @@ A node that retires does not know its spare, so its ranks fetch as before. So do
 | And sending images home | **4.10** | none |
 
 So a repair costs 2.05 s that the job would not have spent anyway, where it cost 6.16. On 8x9 at scale 20, twenty repairs of one to three nodes lost 6.2 to 6.4 s with their saves, and now 4.1 to 4.2, but for two of three nodes: 4.6 and 4.9.
+On real processes, on 3x4 with four ranks at scales 10, 20 and 50, a repair with its save lost 4.20, 4.25 and 4.26 s, beside 6.28, 6.35 and 6.36 for `039f753c`. Each pair ran once, side by side on a full machine. 32x33 was not run.
 
 **A wrong guess.** My test's move took 1.45 s where its two parts came to 0.4. The newcomer told the others that it had caught up only in its next call, so a model that computes first computed twice in turn: the newcomer, and then the rest.
 The benchmark computes last, and never showed it. A newcomer now waits for the world to be freed if the others are still in the save that moved it. That took the test's move under 0.5 s.
