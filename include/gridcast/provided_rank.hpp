@@ -14,6 +14,8 @@ class ProvidedRank {
   // `waits` tells whether the calling thread is in a call that blocks. Until then none sleeps.
   // `has_threads` is for MPI_THREAD_MULTIPLE.
   virtual void sleep_while(bool (*waits)(), bool has_threads) = 0;
+  // For how long the host's polls have found nothing.
+  virtual std::chrono::nanoseconds idle_time() = 0;
   // The program has made its last call. Returns once all ranks have, and meanwhile calls `poll`.
   virtual void finish(void (*poll)()) = 0;
   // As when a message has failed so. It does not return.

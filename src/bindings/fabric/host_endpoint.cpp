@@ -115,6 +115,11 @@ bool HostEndpoint::is_idle() {
   return transfers_.is_idle() && (!remote_ || remote_->is_idle());
 }
 
+std::chrono::nanoseconds HostEndpoint::idle_time() {
+  const std::lock_guard lock(mutex_);
+  return is_busy_ || !idle_since_ ? 0ns : Clock::now() - *idle_since_;
+}
+
 bool HostEndpoint::host_waits() const {
   bool (*const waits)() = host_waits_;
   return waits != nullptr && waits();

@@ -26,6 +26,7 @@ class HostEndpoint final : public ProvidedRank {
     has_threads_ = has_threads;
     host_waits_ = waits;
   }
+  std::chrono::nanoseconds idle_time() override;
   void finish(void (*poll)()) override;
   void end_attempt(const Outcome& failure) override { ofi::end_attempt(failure); }
 

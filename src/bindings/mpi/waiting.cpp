@@ -1,5 +1,6 @@
 #include "waiting.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "access.hpp"
@@ -21,8 +22,15 @@ Outcome outcome_of(Communicator& communicator, Call call, Errands* errands) {
   call.zero_copy = true;  // To the program this is a blocking call.
   // A program's operations meet only if its own threads call at once, as they would on the host.
   Request request = client::DropInAccess::start_out_of_turn(communicator, call);
-  Outcome outcome = wait_beside_host([&](auto pause) {
-    if (errands != nullptr) errands->serve();
+  Outcome outcome = wait_beside_host([&](std::chrono::nanoseconds pause) {
+    if (errands != nullptr) {
+      errands->serve();
+    } else if (provided_rank() != nullptr) {
+      // The host's messages move in this very wait. It needs a turn only to answer some, as in
+      // one-sided calls, and each turn interrupts the node's work.
+      constexpr std::chrono::nanoseconds kLongestPause = std::chrono::milliseconds(4);
+      pause = std::clamp(provided_rank()->idle_time() / 4, pause, kLongestPause);
+    }
     return request.wait_for(pause);
   });
   end_attempt_after_a_loss(outcome);
