@@ -16,9 +16,32 @@
 | Open MPI 5's windows | A second endpoint with reads, writes and atomics, for its `btl ofi` (`remote_memory.hpp`). | I first gave that `btl` plain messages, on which Open MPI can build windows over TCP. It aborts: `btl ofi` does not say whom a message is from. |
 | The end | A barrier, in which leftovers are dropped, before any rank leaves. | A receive from a rank that has left gives `mismatch`, although the program may yet cancel it. |
 
+## Which calls the drop-in takes
+
+All times here are from a machine with 30 to 145 runnable threads on 32 cores. [The manual](../../docs/performance.md#mpi-over-the-grid) has the figures beside plain Open MPI. **None has been taken on an idle machine.**
+
+I expected Gridcast's own short sum to win, and it lost: its commit doubles the writes. These are microseconds on 2x2 with one rank a node, from one run.
+
+| sum of | 64 B | 4 kB | 32 kB | 256 kB | 2 MB |
+| --- | --- | --- | --- | --- | --- |
+| The host's algorithm, over messages | 39 | 54 | 158 | 732 | 24,500 |
+| Taken | 143 | 160 | 250 | 474 | 11,700 |
+
+Broadcasts, reduces and allgathers broke even between 32 and 256 kB too, so one threshold serves all. All-to-alls were given the same one **without a measurement**, and so was its growth with the grid.
+With several ranks a node, summing node by node took 0.53 to 0.77 of the host's own algorithm (1x2, with two and four ranks a node, six runs). That compares a wait that sleeps with one that yields, too.
+
+## Waiting
+
+| change | effect |
+| --- | --- |
+| A wait that only a message can end sleeps for 2 ms at a time, and not from 100 us up | MITgcm's CPU time fell from 8.2 to 10.0 s to 6.2 to 7.7, in five runs of each in turn. Its wall time was 5.1 to 9.1 s and 5.3 to 7.2. |
+| A taken call polls the host every 4 ms at most while that is idle, and not every 50 us | The main job's later timesteps on 8x8 took 8.5 and 6.0 s, from 10.3 to 10.9. The load differed between those runs. |
+
+MITgcm sent one write for each message, as Open MPI does. Joining a rank's consecutive `MPI_Isend`s into one write is the next thing that I would try.
+
 ## What the hosts get wrong
 
-mpi4py's tests and reading `mtl_ofi.h` found these. None is in a path that Open MPI uses over TCP or shared memory.
+mpi4py's tests and reading `mtl_ofi.h` found these. The scenes for the four that are not of 5.0 alone fail over libfabric's own TCP provider too. None is in a path that Open MPI uses over TCP or shared memory.
 
 | host | flaw | mended by |
 | --- | --- | --- |
