@@ -56,6 +56,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Going home, retiring, and slow ranks](decisions/retiring.md)
 - [When a whole row is lost](decisions/lost-rows.md)
 - [Saves after a lost row](decisions/saves-after-a-lost-row.md)
+- [Keeping the nodes that a second lost row cuts off](decisions/keeping-needed-nodes.md)
 - [Choosing partners quickly, and once](decisions/choosing-partners-once.md)
 - [Checkpoints on disk](decisions/checkpoints-on-disk.md)
 - [Named runs and their attempts](decisions/named-runs.md)
@@ -89,6 +90,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Holding the world](decisions/holding-the-world.md)
 - [How idle spares listen](decisions/listening.md)
 - [Where a replay's records lie, and what a death costs](decisions/replay-records.md)
+- [Sending images home ahead of a move](decisions/sending-images-home.md)
 - [Fewer forced saves, and going home in the slack](decisions/fewer-forced-saves.md)
 - [Replaying batches](decisions/replayed-batches.md)
 - [Messages between ranks](decisions/messages.md)

@@ -20,6 +20,7 @@ That repair joins the pieces again, since a new process carries surveys before i
 It only withholds decisions, so the agreement's safety is as it was, and checkpoints and takeovers are unchanged. `grid/needed_nodes.hpp` has the three rules.
 
 In `workloads/lost-row.toml` going back now takes 8.3 s in place of 43.6. Timesteps take 5.23 s, so with a save in every four the job gains 1 s in 24.
+On 13x12 with a spare row, and on 13x13 with a row and a column, a simulated save takes 2.08 s in place of 12.9. On real processes, 13x12 with four ranks at scale 50 saved in 2.26 s, once.
 
 ## What it costs
 
