@@ -44,6 +44,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Plans at any scale](decisions/plans-at-any-scale.md)
 - [Noisy hosts](decisions/noisy-hosts.md)
 - [Nodes of four ranks, 33 to a core](decisions/crowded-ranks.md)
+- [Keeping the clock on 32x33](decisions/keeping-the-clock.md)
 
 ### Agreement and links
 

@@ -99,3 +99,20 @@ Nine tests had set `compress off`, since their constant inputs shrank to nothing
 
 **The new rule failed a fault test once.** `jobs.BehindAFirewall` drops packets over 1,500 bytes, and found that its sum passed all the same. By reading, its link seemed slow, probably from load, and its constant inputs were coded
 into packets that short. Its program now sums random bits, which no coder shortens. Other tests with constant inputs may lose their load in the same way.
+
+## Measured later: hogs and fast links
+
+No rule was changed for these. They are from quiet Zen 3 hosts, as ratios to the raw bound.
+
+| case | `off` | `auto` |
+| --- | --- | --- |
+| 1,024 processes, global ocean, one run | 1.06 to 1.07, on random bytes | 0.83 to 0.84 |
+| Beside hogs that take 15% of each core in bursts of 10 ms, one run each: open sea | 1.22 to 1.26 | 1.14 to 1.18, with 89% sent |
+| The global ocean | | 0.87 to 0.89 |
+| Emulated 2x2 at 10 Gbit/s, global ocean: medians of three runs | 1.053, 1.053, 1.060 | 1.069, 1.053, 1.048 |
+| At 25 Gbit/s | 1.72, 1.78, 1.71 | 1.66, 1.70, 1.76 |
+
+Beside the hogs the nodes were kept from seeing their wait for a core, as a host's theft would hide it. That is only a stand-in for theft. On the fast links nothing is coded.
+
+In the coded broadcast a core is 94% busy. Decoding is 15% of that, and checksums and copies 15%. Most of the rest is waking, with 1.3 packets each time.
+What is passed on is not coded again, and a router's checksum reads bytes that its copy needs anyway. Even at three packets for each wake-up, I calculate 0.63.

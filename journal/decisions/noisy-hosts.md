@@ -75,3 +75,18 @@ This grid is smaller than the first attempt's, where the time before was 1.19. T
 
 `BadLink.IsKeptWhereItIsTheOnlyWay/lossy` passes. I did not time how quickly a cut is noticed under the long lead, which holds a hello up by 30 ms at most, or short calls beside long ones on real links.
 The first short call that overlaps a long one still waits behind the long lead.
+
+## At a measured rate
+
+The long lead now needs no `bandwidth`: it is enough that the port has carried the guessed rate or more. The bound on what one link may hold at a guessed rate grows with it.
+These are timesteps beside the same hogs, with no `bandwidth`, on Zen 3. Both builds ran at once on cores of their own, and then on each other's. Each figure is the median of a run's last four timesteps.
+
+| kernel links | hogs | short lead, s | long lead, s |
+| --- | --- | --- | --- |
+| 4x4 at 1 Gbit/s and full size, on nine cores | 20% | 7.23, 7.38 | 6.91, 6.80 |
+| | none | 5.08, 5.19 | 5.00, 5.12 |
+| 6x6 at 100 Mbit/s and scale 10, on six cores | 20% | 5.21, 5.29 | 5.21, 5.24, and **one timestep of 9.78** |
+| | none | 4.76, 4.77 | 4.76, 4.76 |
+
+Those nine cores were short of CPU, so the first line is far from the aim of 1.12 times the quiet time. A port that is slower than the guess keeps the short lead.
+Its packets are long, and the six that may await acknowledgement already outlast a burst. It gained nothing, and I did not find the cause of its one slow timestep.
