@@ -285,6 +285,17 @@ void persistent_send_of_a_row() {
   }
 }
 
+void matched_receive_that_is_freed() {
+  int got = -1;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Message message = MPI_MESSAGE_NULL;
+  MPI_Send(&rank, 1, MPI_INT, next, 7, MPI_COMM_WORLD);
+  MPI_Mprobe(previous, 7, MPI_COMM_WORLD, &message, MPI_STATUS_IGNORE);
+  MPI_Imrecv(&got, 1, MPI_INT, &message, &request);
+  MPI_Request_free(&request);
+  check(got == previous);
+}
+
 void cancelled_send() {
   MPI_Request request = MPI_REQUEST_NULL;
   MPI_Status status;
@@ -445,6 +456,7 @@ int main(int argc, char** argv) {
       {"mrecv_with_gaps", [] { matched_receive_with_gaps(true); }},
       {"imrecv_with_gaps", [] { matched_receive_with_gaps(false); }},
       {"persistent_send_of_a_row", persistent_send_of_a_row},
+      {"matched_receive_that_is_freed", matched_receive_that_is_freed},
       {"cancelled_send", cancelled_send},
       {"all_send_first", all_send_first},
       {"many_open_sends", many_open_sends},

@@ -66,6 +66,9 @@ class Messages(ProviderTest):
     def test_are_not_lost_to_a_cancel_that_comes_too_late(self) -> None:
         self.play("cancels_a_receive_that_has_matched")
 
+    def test_that_were_probed_are_written_before_their_request_can_be_freed(self) -> None:
+        self.play("matched_receive_that_is_freed")
+
     def test_carry_one_sided_calls(self) -> None:
         self.play("one_sided")
 

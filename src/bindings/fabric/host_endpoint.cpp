@@ -60,6 +60,9 @@ ssize_t HostEndpoint::receive(const Posting& posting) {
   if ((posting.flags & FI_DISCARD) != 0) return -FI_EOPNOTSUPP;
   std::unique_lock lock(mutex_);
   if ((posting.flags & FI_PEEK) == 0) {
+    // A claimed message that is here is written at once, as on the hosts' own networks. Programs
+    // count on that: one of mpi4py's tests drops the request and its buffer after one MPI_Test.
+    if ((posting.flags & FI_CLAIM) != 0) take_news(lock, 0ns);
     note_start();
     return transfers_.receive(posting);
   }
