@@ -33,7 +33,8 @@ std::optional<NodeCount> count_of(const std::vector<bootstrap::AdminReply>& repl
                .leaving = status->leaving ? 1U : 0U,
                .restarted = is_in_map && !status->member ? 1U : 0U,
                .has_lowest = status->member && is_lowest(status->node, status->dead),
-               .running = {status->node}});
+               .running = {status->node},
+               .await_repair = status->unreached_until_repair != 0});
   }
   return count;
 }
@@ -57,6 +58,7 @@ void NodeCount::add(NodeCount other) {
   restarted += other.epoch == epoch ? other.restarted : 0;
   has_lowest = has_lowest || (other.epoch == epoch ? other.has_lowest : other.nodes > 0);
   running.insert(running.end(), other.running.begin(), other.running.end());
+  await_repair = await_repair || other.await_repair;
 }
 
 // A restarted node that cannot get in ends after the start timeout, and then no longer counts.
@@ -128,7 +130,8 @@ std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>&
       total.nodes > 0 ? total.nodes < std::min<std::uint64_t>(fewest_to_begin, total.map_size)
                       : total.incomplete > 0 && fewest_to_begin > 0;
   const bool cannot_begin = total.epoch == Epoch{} && are_too_few;
-  const bool is_hopeless = cannot_begin || (!expects_restarts && is_split(total));
+  const bool is_hopeless =
+      cannot_begin || (!expects_restarts && !total.await_repair && is_split(total));
   if (!(is_hopeless || total.lacks_majority()) ||
       std::ranges::count(reports, 0U, &MajorityReport::times) > 0) {
     first_suspicious_.clear();

@@ -11,7 +11,8 @@
 //    that start later have none. Exactly half are too few as well, unless they can get the map's
 //    casting vote, and the rest have been started again or may yet be. If none holds a map
 //    any more, they are too few unless they are all of the job's nodes, which then begin afresh.
-//    Or else no restart is expected, and no connected piece of the running nodes is over half.
+//    Or else no restart is expected or asked for, and no connected piece of the running nodes is
+//    over half.
 // 4. That stays so while every machine asks afresh, since their answers are of different moments.
 #pragma once
 

@@ -16,6 +16,7 @@ struct NodeCount {
   std::uint64_t restarted = 0;  // That map holds their nodes, but not these incarnations.
   bool has_lowest = false;      // The map's lowest node may be a voter, or get its casting vote.
   std::vector<NodeId> running;  // Which the `nodes` are.
+  bool await_repair = false;    // Some do, as grid/needed_nodes.hpp says.
 
   void add(NodeCount other);
   // Before the first map there is no majority to lose, and the start timeout names what is missing.
@@ -25,7 +26,7 @@ struct NodeCount {
 
   auto fields() {
     return std::tie(epoch, map_size, nodes, incomplete, voters, leaving, restarted, has_lowest,
-                    running);
+                    running, await_repair);
   }
   bool operator==(const NodeCount&) const = default;
 };
