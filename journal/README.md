@@ -209,3 +209,4 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A check of MPI programs, second processes and sites](measurements/a-check-of-mpi-programs-and-sites.md)
 - [Verdicts on the promises, after the rules were rebuilt](measurements/verdicts-on-the-rules.md)
 - [Verdicts on replay and messages](measurements/verdicts-on-replay-and-messages.md)
+- [Verdicts on replayed batches and shared buffers](measurements/verdicts-on-replayed-batches-and-shared-buffers.md)
