@@ -25,3 +25,6 @@ Python destroys nothing while it unwinds. The traceback keeps each frame and its
 `jobs.Python.a_caught_exception_is_a_death_without_a_with_statement` is expected to fail.
 
 An independent tester reran the first case: `MembershipChanged` with `with`, and `Mismatch` without, as the README says.
+
+It can also hit an exception that nothing catches, if the interpreter takes over a second to exit. `Departures.a_python_exception_is_a_death` once failed so, at a load of 60 beside a build, in a job that took 15 s.
+Waiting for the exit code with no limit once the interpreter is finalizing should end that case. It is not built.

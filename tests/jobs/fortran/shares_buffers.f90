@@ -40,7 +40,9 @@ contains
   subroutine die_once()
     integer :: unit, status
     open (newunit=unit, file="died", status="new", iostat=status)
-    if (status == 0) call raise(9)
+    if (status /= 0) return
+    close (unit)  ! Until then, flang may not have made it.
+    call raise(9)
   end subroutine
 
   subroutine timestep(outcome)

@@ -3,6 +3,7 @@ import contextlib
 import inspect
 import os
 import sys
+import tempfile
 import time
 import traceback
 from importlib.machinery import PathFinder, SourceFileLoader
@@ -97,13 +98,13 @@ SourceFileLoader.get_code = _get_code  # type: ignore
 
 @contextlib.contextmanager
 def as_imported() -> Iterator[bytes]:
-    """Gives the setting `modules`. A file that has changed since its import is replaced by a copy in memory."""
+    """Gives the setting `modules`. A file that has changed since its import is replaced by a nameless copy."""
     with contextlib.ExitStack() as copies:
         lines = []
         for name, file in _imported():
             source = _sources.get(file)
             if source is not None and source != _read(file):
-                copy = copies.enter_context(open(os.memfd_create("module"), "wb", buffering=0))
+                copy = copies.enter_context(tempfile.TemporaryFile(buffering=0))
                 copy.write(source)
                 file = f"/proc/self/fd/{copy.fileno()}"
             lines.append(os.fsencode(f"{name}={file}"))
