@@ -117,5 +117,41 @@ TEST(GoingHome, GoesOnIfALinkIsCutOnTheWay) {
   }
 }
 
+// The holder becomes the only way to a spare while its image travels, and so must stay. Its home
+// still has that image when the holder dies, before the next save or just after it.
+TEST(GoingHome, UsesTheImageOfAMoveThatWasPutOffOnlyUntilTheNextSave) {
+  constexpr NodeId kSpare{3};
+  const std::vector links{Link(NodeId{0}, kSpare), Link(NodeId{2}, kSpare),
+                          Link(NodeId{15}, kSpare)};
+  Job undisturbed;
+  undisturbed.run();
+  for (const bool saves_again : {false, true}) {
+    SCOPED_TRACE(saves_again);
+    Job job;
+    sim::Simulation& simulation = job.simulation;
+    const auto kill_holder = [&] {
+      simulation.kill(kHolder);
+      for (const Link& link : links) simulation.heal(link);
+    };
+    bool is_cut = false;
+    bool is_put_off = false;
+    simulation.after(undisturbed.began_move - simulation.now() + kSave * 3 / 2, [&] {
+      for (const Link& link : links) simulation.cut(link);
+      is_cut = true;
+    });
+    simulation.observe([&](NodeId node, const Event& event) {
+      EXPECT_NE(event.kind, EventKind::moved);
+      const bool has_arrived = is_cut && node == kHolder && event.kind == EventKind::committed;
+      if (!has_arrived || std::exchange(is_put_off, true)) return;
+      // A new wish forces a save, though it cannot be granted either.
+      if (saves_again) simulation.after(500ms, [&] { simulation.retire(kHolder); });
+      simulation.after(1700ms, kill_holder);
+    });
+    EXPECT_EQ(job.run().results, undisturbed.results);
+    EXPECT_EQ(job.holders[8], kHome);
+    EXPECT_EQ(job.restores, 1);
+  }
+}
+
 }  // namespace
 }  // namespace gridcast
