@@ -77,3 +77,7 @@ These are judged by their diffs.
 | `heard_results`, `verdict`, `timesteps`, `lost_rows`, `shelf`, `meetings`, `pacer`, `strangers`, the schedules' specimens | As strict. The pacer's new test has 0.94, since 0.95 failed. |
 | `tools/plant-bugs`, on a host that is in doubt | It plants another bug than before. I did not see it caught. |
 | A save that ends a replayable timestep moves none (`73cb5bf2`) | It changes the product and no test. The next `begin_timestep()` still saves for the wish. |
+
+## After the last fixes
+
+The same recorder and checker ran on `373ec845`, beside a build: 19 jobs, 422,129 calls and 946 ends of nodes, with no breach.
