@@ -38,10 +38,12 @@ contains
   end function
 
   subroutine die_once()
-    integer :: unit, status
-    open (newunit=unit, file="died", status="new", iostat=status)
-    if (status /= 0) return
-    close (unit)  ! Until then, flang may not have made it.
+    integer :: unit
+    logical :: has_died
+    inquire (file="died", exist=has_died)
+    if (has_died) return
+    open (newunit=unit, file="died")
+    close (unit)
     call raise(9)
   end subroutine
 
