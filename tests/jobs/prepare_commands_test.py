@@ -5,7 +5,7 @@ import subprocess
 import sys
 from collections.abc import Callable
 
-from harness import GRIDCAST, SOURCE, JobTest, main
+from harness import GRIDCAST, SOURCE, JobTest, main, unsanitized
 
 DATA = """# nIter0=77,
  &PARM01
@@ -82,6 +82,7 @@ class PreparingMitgcm(PrepareTest):
         self.assertEqual(self.step_by("mitgcm"), 0)
         self.assertEqual((self.folder / "data").read_text(), before)
 
+    @unsanitized  # That build has no provider.
     def test_takes_no_pickups_of_an_earlier_run(self) -> None:
         self.check_that_only_its_own_run_goes_on("mitgcm", lambda: self.write("0000000020", 20))
 
@@ -153,6 +154,7 @@ class PreparingRoms(PrepareTest):
         settings = self.settings("roms.in")
         return tuple(settings[name] for name in ("ININAME", "NRREC", "NTIMES", "LDEFOUT"))
 
+    @unsanitized  # That build has no provider.
     def test_takes_no_record_of_an_earlier_run(self) -> None:
         self.check_that_only_its_own_run_goes_on("roms roms.in", lambda: self.write("rst.nc", 30, 20))
 
