@@ -13,7 +13,8 @@ function(gridcast_script_tests prefix script)
   endif()
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script})
   file(STRINGS ${script} lines REGEX "^class |^    def test_")
-  set(variables BUILD_DIR=${PROJECT_BINARY_DIR} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests
+  set(variables BUILD_DIR=${PROJECT_BINARY_DIR}
+      PYTHONPATH=${CMAKE_CURRENT_SOURCE_DIR}:${PROJECT_SOURCE_DIR}/tests
       ${script_UNPARSED_ARGUMENTS})
   foreach(line ${lines})
     if(line MATCHES "^class ([A-Za-z]+)")

@@ -11,7 +11,7 @@ The same mistake was in the disks of spares, in the choice of a first record's v
 **Fix.** A folder has one place in a set: its own name if that is there, or else its original's (`FolderNames::place_in()`).
 That alone would let a copy that was later dropped from the set answer for its original again. So `copy-of-` also goes once the folder's own name is confirmed.
 
-**Tests.** `AFolderThatWasHandedRound` in `tests/jobs/moved_runs_test.py`, and `Copies.ThatHaveBecomeDisks*` and `AFolder.AnswersForOneDiskOfASet` in `tests/storage`.
+**Tests.** `AFolderThatWasHandedRound` in `tests/jobs/disks/moved_runs_test.py`, and `Copies.ThatHaveBecomeDisks*` and `AFolder.AnswersForOneDiskOfASet` in `tests/storage`.
 `tools/check-model backups 1` catches the planted bug `folder-answers-for-two-disks`.
 
 **Cost.** Such a run waits for its missing disk, or for `--lost-disks`.

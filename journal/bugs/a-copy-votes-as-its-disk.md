@@ -30,7 +30,7 @@ And a shared folder was copied to four machines, of which one had only spares. W
 | Every disk of an old set is there, as a backup or stale, and the newer ones are away. | A run that was moved. |
 | One copy of a shared folder took no part in the next job, and now all the others are unmounted. Under `gridcast run`, a machine of spares takes no part. | The folder was copied to that machine alone. |
 
-**Tests.** `ABackup.*` and `Copies.*` in `tests/storage`, and `ACopiedFolder` in `tests/jobs/run_folders_test.py`. `tools/check-model backups 1` catches the planted bug `backup-votes-as-its-disk`.
+**Tests.** `ABackup.*` and `Copies.*` in `tests/storage`, and `ACopiedFolder` in `tests/jobs/disks/run_folders_test.py`. `tools/check-model backups 1` catches the planted bug `backup-votes-as-its-disk`.
 `ASnapshot` there is expected to fail, and stands for the impossible cases.
 The model has neither the renaming nor the last rule. The tests of power cuts build each image as new files, so their harness now seals those anew.
 

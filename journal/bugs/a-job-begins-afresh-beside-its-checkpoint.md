@@ -15,6 +15,6 @@ nothing newer can then have been confirmed. That fails only if `--lost-disks` or
 
 **Not done.** The job is refused, and does not read those disks. A disk that fails, or does not answer in 12 s, counts as unmounted. The note is from the job's start.
 
-**Tests.** `MachinesOfSpares` in `tests/jobs/run_folders_test.py`, and `ADiskWithOnlyAClaim.*` in `tests/storage`.
+**Tests.** `MachinesOfSpares` in `tests/jobs/disks/run_folders_test.py`, and `ADiskWithOnlyAClaim.*` in `tests/storage`.
 
 **Cost.** A field in the launchers' gossip, a note, and a step in a first restore. A hung disk on any machine delays the start by 12 s.

@@ -14,6 +14,6 @@ But [the senior of two disks breaks the tie](one-lost-disk-of-two-strands-a-run.
 
 **What is left.** If rank 0's machine lacks the mount in the very first job of `gridcast run` on two machines, its mount point is the senior. Nothing tells that from a disk of its own that is then lost.
 
-**Tests.** `ASharedFolderThatOneMachineLacked` in `tests/jobs/moved_runs_test.py`, and `ASharedFolder.*InTheFirstJob` in `tests/storage`.
+**Tests.** `ASharedFolderThatOneMachineLacked` in `tests/jobs/disks/moved_runs_test.py`, and `ASharedFolder.*InTheFirstJob` in `tests/storage`.
 
 **Cost.** A run that has no checkpoint, and whose saves are refused, needs `--lost-disks` if it then loses that one disk.

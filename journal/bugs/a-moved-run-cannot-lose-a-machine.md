@@ -19,6 +19,6 @@ They do so only if each disk is there once, with a record. That may be an old on
 The job then sees copies of most disks, and nothing of the last. It would see the same files if those copies were last week's backups, their originals were unmounted, and the last machine had today's checkpoint.
 It must not go on there, so it cannot here. Only the person who copied them knows, and `--lost-disks` is how they say so. `jobs.AMachineThatIsLostBeforeTheFirstRestore.is_replaced_if_it_never_came_after_the_move` is expected to fail.
 
-**Test.** `AMachineThatIsLostBeforeTheFirstRestore` in `tests/jobs/moved_runs_test.py`.
+**Test.** `AMachineThatIsLostBeforeTheFirstRestore` in `tests/jobs/disks/moved_runs_test.py`.
 
 **Cost.** The first attempt after a move waits for every founder's claim, and for two more records. An offer and a launcher's status each have one more flag.

@@ -11,6 +11,6 @@ takes them from its newest record. So after such a purge, `create --from-checkpo
 
 A run that waits or is stopped touches nothing. Its parts would be purged too, and to keep them young would be to dodge the site's rule.
 
-**Tests.** `APurgeOfOldFiles` in `tests/jobs/run_folders_test.py`, and `AFolder.*` in `tests/storage`.
+**Tests.** `APurgeOfOldFiles` in `tests/jobs/disks/run_folders_test.py`, and `AFolder.*` in `tests/storage`.
 
 **Cost.** For each record, a rank lists the folder once more and asks the times of about six files, in the background. It sets only those that are not of this second.

@@ -16,7 +16,7 @@ absent machines, which `stop` reads, now keeps its room on the disk and is never
 
 ## Test
 
-`tests/jobs/launcher_endings_test.py`: `FullTemporaryFolder`.
+`tests/jobs/endings/launcher_endings_test.py`: `FullTemporaryFolder`.
 
 An independent check found that a second command on such a disk reported failure, though it had restarted the
 nodes. The answer is now an empty note if there is no room

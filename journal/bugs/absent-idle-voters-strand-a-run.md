@@ -20,4 +20,4 @@ The second case stays, as [a move that lacks a machine](a-moved-run-cannot-lose-
 
 ## Test
 
-`outlives_a_disk_after_a_retired_machines_was_replaced` and `is_restored_without_the_two_machines_of_spares` in `tests/jobs/outdated_voters_test.py`.
+`outlives_a_disk_after_a_retired_machines_was_replaced` and `is_restored_without_the_two_machines_of_spares` in `tests/jobs/disks/outdated_voters_test.py`.

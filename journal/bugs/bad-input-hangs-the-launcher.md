@@ -17,7 +17,7 @@ addresses that are not in a regular file may hold no zero byte, and at most 256 
 
 ## Test
 
-`tests/jobs/launcher_endings_test.py`: `BadInput`.
+`tests/jobs/endings/launcher_endings_test.py`: `BadInput`.
 
 ## Cost
 

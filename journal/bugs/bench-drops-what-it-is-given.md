@@ -7,4 +7,4 @@ An independent check of the operator's tools found them. A cut with a `duration`
 Now `TomlTable::takes()` refuses a key that is only for other kinds: `duration`, `period`, `share`, `disk` and `one_way` of a fault, and `peers`, `root`, `reduce`, `time` and `bytes` of a step.
 A step's `skew`, `type` and `in_place` are still taken everywhere. Only the keys that `[grid]` has now outrank a variable or the settings file, and a notice says so.
 
-`WhatABenchmarkIsGiven` in `tests/jobs/bench_inputs_test.py` shows both.
+`WhatABenchmarkIsGiven` in `tests/jobs/reports/bench_inputs_test.py` shows both.

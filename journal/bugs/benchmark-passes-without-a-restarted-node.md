@@ -20,7 +20,7 @@ had got evicted could never have been blamed.
 
 ## Test
 
-`tests/jobs/launcher_endings_test.py`: `BenchmarkWithANodeThatCannotReturn`.
+`tests/jobs/endings/launcher_endings_test.py`: `BenchmarkWithANodeThatCannotReturn`.
 
 An independent check read that a machine which came back did not count the faults that it had missed, and
 would have blamed a node that they cut off. It now counts them; no test shows that.

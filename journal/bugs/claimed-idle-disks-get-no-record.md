@@ -17,4 +17,4 @@ Idle machines are forgotten only if ranks on several machines share that disk.
 
 ## Test
 
-`to_its_beginning_if_the_only_disk_with_parts_is_lost`, `to_its_beginning_beside_two_disks_that_it_has_claimed` and `to_a_copy_of_its_shared_folder_that_it_has_claimed` in `tests/jobs/outdated_voters_test.py`.
+`to_its_beginning_if_the_only_disk_with_parts_is_lost`, `to_its_beginning_beside_two_disks_that_it_has_claimed` and `to_a_copy_of_its_shared_folder_that_it_has_claimed` in `tests/jobs/disks/outdated_voters_test.py`.

@@ -17,6 +17,6 @@ With three, one lost disk got every save refused, on ext4 with inodes of 128 byt
 
 **What is left.** Without birth times, a copy that happens to get its original's inode passes for it, as [an image does](a-copy-votes-as-its-disk.md).
 
-**Tests.** `CopiesWithoutBirthTimes` in `tests/jobs/moved_runs_test.py`, and `Copies.ThatNothingTellsApart*` in `tests/storage`. None has inodes that differ between machines.
+**Tests.** `CopiesWithoutBirthTimes` in `tests/jobs/disks/moved_runs_test.py`, and `Copies.ThatNothingTellsApart*` in `tests/storage`. None has inodes that differ between machines.
 
 **Cost.** A copy's first claim makes and syncs two small folders.

@@ -18,7 +18,7 @@ further thread can be had, communicators share one for their operations, and so 
 
 ## Test
 
-`NoMoreThreads` in `tests/jobs/hindered_node_test.py`. All three cases fail without the fix, and the second without that for lookups alone.
+`NoMoreThreads` in `tests/jobs/ranks/hindered_node_test.py`. All three cases fail without the fix, and the second without that for lookups alone.
 
 An independent check reran the first case, which held. The launcher still counts three threads a process when it checks the machine's
 limits, so between three and seven it is `join()` that reports the lack.

@@ -29,7 +29,7 @@ A death once all ranks have left still fails the job: nothing says whether that 
 
 ## Tests
 
-`tests/jobs/after_the_last_call_test.py`, `jobs.ADeath.after_the_last_call_is_made_good_by_a_spare`, and `Checkpoints.RanksThatLeaveServeANewcomerUnlessAllHaveLeft`, which kills at 500 pairs of moments.
+`tests/jobs/endings/after_the_last_call_test.py`, `jobs.ADeath.after_the_last_call_is_made_good_by_a_spare`, and `Checkpoints.RanksThatLeaveServeANewcomerUnlessAllHaveLeft`, which kills at 500 pairs of moments.
 `tests/model/leaving.pml` has the new step.
 
 ## Cost

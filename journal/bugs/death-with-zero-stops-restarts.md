@@ -23,7 +23,7 @@ ended 4 s before them, the job exited with 1, and not 0.
 
 ## Test
 
-`tests/jobs/launcher_endings_test.py`: `a_death_with_code_0_is_restarted_and_so_are_later_ones`, `a_death_that_skips_exit_handlers_with_code_0_is_restarted`
+`tests/jobs/endings/launcher_endings_test.py`: `a_death_with_code_0_is_restarted_and_so_are_later_ones`, `a_death_that_skips_exit_handlers_with_code_0_is_restarted`
 and `a_job_that_has_ended_with_code_0_is_not_run_again`.
 
 `nor_is_one_whose_ranks_end_so_far_apart` failed with the wait of a second. `a_rank_that_the_others_miss_is_restarted_on_any_grid` covers a lost majority and several machines.

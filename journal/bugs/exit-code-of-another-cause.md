@@ -9,4 +9,4 @@ Independent checks of the launcher found four cases.
 | A spare finished a rank while the temporary folder was full. The job gave 137. | The launcher learns a spare's rank only from a note, and a failed write was ignored. | The note is a symbolic link, which needs no block. It still needs an inode. |
 | A restart that came as the others left replaced the first failure's code with its own. | Its failed `join()` counted as the rank's failure. | A member's death stands until its node has got in again. |
 
-**Tests.** `TheExitCode` in `tests/jobs/job_ends_test.py`. The moment of the fourth is too short to hit every time, so there the restart fails before its `join()`.
+**Tests.** `TheExitCode` in `tests/jobs/endings/job_ends_test.py`. The moment of the fourth is too short to hit every time, so there the restart fails before its `join()`.

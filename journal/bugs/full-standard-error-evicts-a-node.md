@@ -17,7 +17,7 @@ many. A process that is killed or calls `_exit` while its standard error is full
 
 ## Test
 
-`FullStandardError` in `tests/jobs/hindered_node_test.py`. Both cases fail without the fix.
+`FullStandardError` in `tests/jobs/ranks/hindered_node_test.py`. Both cases fail without the fix.
 
 An independent check found that the wait at an exit [could hold up the whole job](last-warning-holds-up-the-job.md).
 

@@ -15,4 +15,4 @@ A claim first removes a table that has another link, and so begins one of its ow
 
 ## Test
 
-`ACopyOfHardLinks` in `tests/jobs/outdated_voters_test.py`.
+`ACopyOfHardLinks` in `tests/jobs/disks/outdated_voters_test.py`.

@@ -16,4 +16,4 @@ The run's first checkpoint is news for idle disks, and parts on a disk with no r
 
 ## Test
 
-`if_only_a_spares_disk_has_a_record` and `to_its_beginning_if_all_parts_are_lost` in `tests/jobs/outdated_voters_test.py`.
+`if_only_a_spares_disk_has_a_record` and `to_its_beginning_if_all_parts_are_lost` in `tests/jobs/disks/outdated_voters_test.py`.

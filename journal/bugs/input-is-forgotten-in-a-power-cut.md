@@ -31,4 +31,4 @@ The mark follows rank 0's first read by a few of the launchers' ticks, and no ch
 
 ## Test
 
-`tests/jobs/input_across_attempts_test.py`.
+`tests/jobs/input/input_across_attempts_test.py`.

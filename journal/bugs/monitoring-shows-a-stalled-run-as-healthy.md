@@ -6,4 +6,4 @@ the last good file. So it did after a job's death. And `status` said that a batc
 A job that did not answer was an exception. Now the metrics say `gridcast_job_up 0` whatever the reason, as other exporters do, and the JSON gives the reason.
 `CommState::status()` took a call's age only from its attempt. A call in a batch has none, nor has one that waits for another rank of its node. Those now count from when they were first in their queue.
 
-`Monitoring` in `tests/jobs/what_tools_say_test.py` shows both.
+`Monitoring` in `tests/jobs/reports/what_tools_say_test.py` shows both.

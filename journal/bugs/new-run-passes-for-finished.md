@@ -25,7 +25,7 @@ that is resumed alone after its run's end, which must give 0. It writes nothing,
 
 ## Test
 
-`tests/jobs/reused_names_test.py`. Five of its six tests fail without the fix. The sixth shows that an emptied machine still hears of a true end.
+`tests/jobs/named_runs/reused_names_test.py`. Five of its six tests fail without the fix. The sixth shows that an emptied machine still hears of a true end.
 
 ## Cost
 

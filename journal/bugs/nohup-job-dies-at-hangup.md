@@ -14,7 +14,7 @@ If SIGHUP is ignored, it stays so, in the launcher and in its ranks.
 
 ## Test
 
-`tests/jobs/launcher_output_test.py`: `Hangups`.
+`tests/jobs/reports/launcher_output_test.py`: `Hangups`.
 
 An independent check read the fix and ran the first case again, which held.
 

@@ -15,7 +15,7 @@ An attempt that starts from the last step gathers and draws it.
 
 ## Test
 
-`tests/jobs/ocean_files_test.py`: `a_kill_between_the_last_checkpoint_and_the_last_picture_loses_no_result`.
+`tests/jobs/examples/ocean_files_test.py`: `a_kill_between_the_last_checkpoint_and_the_last_picture_loses_no_result`.
 
 An independent check read the fix and ran the first case again, which held.
 

@@ -16,7 +16,7 @@ by having just read the files, since a death in that flush is followed by a rest
 
 ## Test
 
-`tests/jobs/earlier_results_test.py`: `TheOceansTileFiles`.
+`tests/jobs/disks/earlier_results_test.py`: `TheOceansTileFiles`.
 
 ## Cost
 

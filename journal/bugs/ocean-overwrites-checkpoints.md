@@ -17,7 +17,7 @@ are still survived.
 
 ## Test
 
-`tests/jobs/ocean_files_test.py`: `checkpoints_that_cannot_be_used_are_not_overwritten`, and
+`tests/jobs/examples/ocean_files_test.py`: `checkpoints_that_cannot_be_used_are_not_overwritten`, and
 `a_damaged_header_is_not_taken_for_another_oceans`.
 
 An independent check gave it the earlier version's files: a shorter run was refused, and a longer one went on

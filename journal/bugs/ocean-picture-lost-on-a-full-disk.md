@@ -15,7 +15,7 @@ renamed. The line of results is checked too.
 
 ## Test
 
-`tests/jobs/ocean_files_test.py`: `a_picture_that_cannot_be_written_fails_the_job_and_spares_the_old_one`.
+`tests/jobs/examples/ocean_files_test.py`: `a_picture_that_cannot_be_written_fails_the_job_and_spares_the_old_one`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ the time. The same command then goes on from the checkpoints.
 
 ## Test
 
-`tests/jobs/ocean_files_test.py`: `the_job_ends_when_a_rank_has_used_up_its_restarts`. It sets the wait to 1
+`tests/jobs/examples/ocean_files_test.py`: `the_job_ends_when_a_rank_has_used_up_its_restarts`. It sets the wait to 1
 s, which the old program refuses.
 
 An independent check read the fix and ran the first case again, which held.

@@ -16,7 +16,7 @@ At first they never did, and that [lost requests](heard-stop-is-forgotten.md).
 
 ## Test
 
-`tests/jobs/stop_signal_test.py`: `AStopThatWasGranted`.
+`tests/jobs/stops/stop_signal_test.py`: `AStopThatWasGranted`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The run on most machines comes first. It is the rule that [keeps a new run from 
 
 ## Test
 
-`tests/jobs/reused_names_test.py`: `AnEarlierRunWithMoreAttempts`.
+`tests/jobs/named_runs/reused_names_test.py`: `AnEarlierRunWithMoreAttempts`.
 
 ## Cost
 

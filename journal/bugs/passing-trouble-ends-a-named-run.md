@@ -16,7 +16,7 @@ the input has then proved good. `JobHost` waits these out for a named run. A hos
 
 ## Test
 
-`tests/jobs/passing_trouble_test.py`.
+`tests/jobs/named_runs/passing_trouble_test.py`.
 
 ## Cost
 

@@ -54,7 +54,7 @@ link, lost its majority or evicted a node.
 So such a timestep ends, but is still slow where nodes share cores. Slow links are found a few at a time, and each map has every
 node route again.
 
-An independent check added `HeldPlanning` in `tests/jobs/hindered_node_test.py`, which stops a real node's planning in mid-plan. Deadlines
+An independent check added `HeldPlanning` in `tests/jobs/ranks/hindered_node_test.py`, which stops a real node's planning in mid-plan. Deadlines
 fire, deaths are agreed and its rank can exit meanwhile. Some 460 random faults on real processes, under ThreadSanitizer or
 AddressSanitizer, showed no race but the tester's own look at open outputs, and no use after free.
 

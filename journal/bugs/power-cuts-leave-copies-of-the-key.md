@@ -15,7 +15,7 @@ folder and the host. So it leaves alone one that is just being made, a person's 
 
 ## Test
 
-`tests/jobs/job_ends_test.py`: `APowerCut`.
+`tests/jobs/endings/job_ends_test.py`: `APowerCut`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ An order has a kind (`bootstrap::StopOrder::Kind`), and all that follows from it
 
 ## Test
 
-`tests/jobs/stop_signal_test.py`: `AProgramsOwnCode`.
+`tests/jobs/stops/stop_signal_test.py`: `AProgramsOwnCode`.
 
 ## Cost
 

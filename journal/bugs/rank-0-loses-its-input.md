@@ -20,7 +20,7 @@ with another input refuses. An empty file in a named run's folder remembers thro
 - An input that fails when read is no error to `cin >> x`, which takes it for the end. So the rank is refused. But if rank 0 has never
   read any, that would cost a job for an input that was only inherited, so then it gets the failing kind.
 
-**Tests.** `tests/jobs/standard_input_test.py`.
+**Tests.** `tests/jobs/input/standard_input_test.py`.
 
 **Cost.** Up to 64 MiB in the launcher, and a pipe passes it a page at a time: `head -c 500M /dev/zero | gridcast run -- dd of=/dev/null bs=64k`
 gave 245 to 283 MB/s, against 1.6 to 1.9 GB/s, in three alternating runs on a busy machine. A spare that becomes rank 0 waits for the launcher's next tick, if
@@ -30,7 +30,7 @@ not have read it again.
 **Without the first host.** A new run may begin without it. If only that has input, no machine can know so, and rank 0 found its input empty. To wait for the host would
 hold up every run that has none. So only a read waits, on a pipe where nothing comes. If the host then comes with no input, the pipe is closed. Otherwise the attempt ends.
 
-**Checked.** An independent check of the launcher broke the first fix in six ways (`tests/jobs/other_inputs_test.py`). Four are mended:
+**Checked.** An independent check of the launcher broke the first fix in six ways (`tests/jobs/input/other_inputs_test.py`). Four are mended:
 
 - Where rank 0 had no input, another machine gave it its own, or its idle pipe. It now gets `/dev/null` there.
 - A file that was opened as `/dev/stdin` never counted as read. Any file with bytes now does, so even one that is only inherited is needed on every machine.

@@ -16,4 +16,4 @@ A launcher looks at its folder every 5 s. If its ranks have claimed one that lac
 
 ## Test
 
-`tests/jobs/disks_replaced_under_a_run_test.py`.
+`tests/jobs/disks/disks_replaced_under_a_run_test.py`.

@@ -17,7 +17,7 @@ launcher that finds no other's lock on the file.
 
 ## Test
 
-`tests/jobs/launcher_output_test.py`: `EventLogs`, and `machines_may_share_a_history`.
+`tests/jobs/reports/launcher_output_test.py`: `EventLogs`, and `machines_may_share_a_history`.
 
 An independent check found that a machine which came back before the first map [still emptied
 it](frozen-launcher-takes-in-the-next-job.md).

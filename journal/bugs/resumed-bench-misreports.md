@@ -1,6 +1,6 @@
 # A benchmark that went on from disk reported falsely
 
-An independent check of the operator's tools found these. `ABenchmarkThatGoesOnFromDisk` in `tests/jobs/bench_inputs_test.py` shows all three.
+An independent check of the operator's tools found these. `ABenchmarkThatGoesOnFromDisk` in `tests/jobs/reports/bench_inputs_test.py` shows all three.
 
 | what happened | cause | fix |
 | --- | --- | --- |

@@ -14,7 +14,7 @@ A benchmark with checkpoints on disk writes no result if it made no timestep and
 
 ## Test
 
-`tests/jobs/earlier_results_test.py`: `AFinishedBenchmark`.
+`tests/jobs/disks/earlier_results_test.py`: `AFinishedBenchmark`.
 
 ## Cost
 

@@ -8,4 +8,4 @@ the same attempt. So it did after `--rejoin` was run for another node that had c
 
 **Fix.** Both now do. The list names its host, so a standby that takes the place starts every node.
 
-**Test.** `tests/jobs/retired_nodes_test.py`.
+**Test.** `tests/jobs/spares/retired_nodes_test.py`.

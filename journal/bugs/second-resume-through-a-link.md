@@ -7,6 +7,6 @@ were 11 attempts in 50 s.
 
 **Fix.** It follows links first, once, on a thread, since the folder may hang. A second mount of the folder still passes for another.
 
-**Test.** `a_second_resume_through_a_link_leaves_the_attempt_alone` in `tests/jobs/operating_a_run_test.py`.
+**Test.** `a_second_resume_through_a_link_leaves_the_attempt_alone` in `tests/jobs/named_runs/operating_a_run_test.py`.
 
 **Cost.** `resume` starts 2 s later on a folder that hangs.

@@ -16,4 +16,4 @@ A junior that is an original no longer vouches for a copy of its senior. The cos
 
 ## Test
 
-`by_one_backup_of_two_hosts` in `tests/jobs/outdated_voters_test.py`.
+`by_one_backup_of_two_hosts` in `tests/jobs/disks/outdated_voters_test.py`.

@@ -16,7 +16,7 @@ file's mode are kept. What cannot be replaced, such as a pipe, is written in pla
 
 ## Test
 
-`tests/jobs/launcher_output_test.py`: `ResultFiles`.
+`tests/jobs/reports/launcher_output_test.py`: `ResultFiles`.
 
 An independent check read the fix and ran the first case again, which held.
 

@@ -19,7 +19,7 @@ and says so.
 
 ## Test
 
-`tests/jobs/launcher_output_test.py`: `Readers`.
+`tests/jobs/reports/launcher_output_test.py`: `Readers`.
 
 An independent check counted every line of 64 ranks that ended behind a slow reader, and ran these tests under
 ThreadSanitizer. Both held.

@@ -9,4 +9,4 @@ lost machines.
 **Fix.** A launcher that knows how the run has ended leaves a file of that code's name in a folder of the script's. One that is interrupted or killed leaves none. If there is none at all,
 and a signal ended the tasks, the job is requeued, unless Slurm is cancelling it. A wrapper that noted each task's code would not do, since SIGTERM and `gridcast stop` both give 143.
 
-**Test.** `tests/jobs/requeueing_test.py`, with scripts that stand in for `srun` and `scontrol`.
+**Test.** `tests/jobs/named_runs/requeueing_test.py`, with scripts that stand in for `srun` and `scontrol`.

@@ -15,4 +15,4 @@ Hosts also compare a checksum of the recorded command, and of the settings that 
 
 ## Test
 
-`tests/jobs/unfit_standbys_test.py`.
+`tests/jobs/named_runs/unfit_standbys_test.py`.

@@ -1,6 +1,6 @@
 # A stop between two attempts parted the hosts of a run with standbys
 
-**Found by** `tests/jobs/ways_to_stop_test.py`, which takes each way to stop through each state.
+**Found by** `tests/jobs/stops/ways_to_stop_test.py`, which takes each way to stop through each state.
 
 | how it showed | cause | fix |
 | --- | --- | --- |

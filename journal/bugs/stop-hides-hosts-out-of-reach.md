@@ -14,7 +14,7 @@ Both now name each silent host that had ranks when it was last heard, and has no
 
 ## Test
 
-`tests/jobs/stop_command_test.py`: `AStopWithAHostOutOfReach`.
+`tests/jobs/stops/stop_command_test.py`: `AStopWithAHostOutOfReach`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ To wait for a save in every case was rejected. A machine that is cut off would w
 
 ## Test
 
-`tests/jobs/stop_signal_test.py`: `waits_for_a_save_on_*`, and `gives_no_75_if_the_attempt_is_lost_before_it_saves`.
+`tests/jobs/stops/stop_signal_test.py`: `waits_for_a_save_on_*`, and `gives_no_75_if_the_attempt_is_lost_before_it_saves`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ and does not pass it on.
 
 ## Test
 
-`tests/jobs/stop_signal_test.py`: `stops_a_*`, `spares_a_rank_that_has_yet_to_join` and `is_not_lost_between_two_attempts`.
+`tests/jobs/stops/stop_signal_test.py`: `stops_a_*`, `spares_a_rank_that_has_yet_to_join` and `is_not_lost_between_two_attempts`.
 
 ## Cost
 

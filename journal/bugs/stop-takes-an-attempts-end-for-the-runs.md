@@ -20,7 +20,7 @@ and a command that fails as they change tries again. A machine that can make no 
 
 ## Test
 
-`tests/jobs/stop_command_test.py`: `AStopBetweenAttempts`.
+`tests/jobs/stops/stop_command_test.py`: `AStopBetweenAttempts`.
 
 ## Cost
 

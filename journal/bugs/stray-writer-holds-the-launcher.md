@@ -15,7 +15,7 @@ It reads at most what the pipe can hold, or 1 MiB.
 
 ## Test
 
-`tests/jobs/launcher_output_test.py`:
+`tests/jobs/reports/launcher_output_test.py`:
 `a_child_that_left_its_group_and_writes_for_ever_does_not_hold_the_launcher`.
 
 ## Cost

@@ -22,4 +22,4 @@ A script that only another script names is an input like any other file, and is 
 
 ## Test
 
-`tests/jobs/unseen_builds_test.py`.
+`tests/jobs/identity/unseen_builds_test.py`.

@@ -25,5 +25,5 @@ programs. Neighbours compare only the files that both have (`bootstrap/modules.h
 
 What is loaded after `join()` is [compared in another way](late-module-is-not-compared.md).
 
-**Checked.** An independent check of the launcher got new Python code in by a repointed link and as a zip file (`tests/jobs/python_builds_test.py`).
+**Checked.** An independent check of the launcher got new Python code in by a repointed link and as a zip file (`tests/jobs/identity/python_builds_test.py`).
 Modules now go by their names, and Python's script may have any name.

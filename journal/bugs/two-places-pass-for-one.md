@@ -41,4 +41,4 @@ Both held with a barrier and a second restore. The rule was left out, since such
 
 ## Test
 
-`engine.GoingBack.*` and `tests/jobs/going_back_elsewhere_test.py`, whose last test is the known issue.
+`engine.GoingBack.*` and `tests/jobs/checkpoints/going_back_elsewhere_test.py`, whose last test is the known issue.

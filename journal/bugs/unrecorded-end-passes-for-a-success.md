@@ -23,7 +23,7 @@ alone after a true end has no more to go by. So an ending on a minority can stil
 
 ## Test
 
-`tests/jobs/recorded_ends_test.py`.
+`tests/jobs/endings/recorded_ends_test.py`.
 
 ## Cost
 

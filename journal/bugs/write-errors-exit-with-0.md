@@ -21,7 +21,7 @@ The search left three writes unchecked: warnings to standard error, the noise of
 
 ## Test
 
-`tests/jobs/launcher_output_test.py`: `FullDisk`.
+`tests/jobs/reports/launcher_output_test.py`: `FullDisk`.
 
 An independent check read the fix and ran the first case again, which held.
 

@@ -44,7 +44,7 @@ The launcher of a stop is told before any thread can hear `stopped`, since that 
 
 ## Tests
 
-`engine.Finish.*` kills a node at each event of a job's end. `tests/jobs/finishing_test.py` does so on real processes. The simulator's checkpoint schedules used to spare
+`engine.Finish.*` kills a node at each event of a job's end. `tests/jobs/endings/finishing_test.py` does so on real processes. The simulator's checkpoint schedules used to spare
 the last two timesteps, and now strike to the very end.
 
 Of about 480 further schedules, one failed: seed 254 with stand-ins. A spare was paused for 9 s just as it was given two ranks. It woke after the job had finished, emptied their results as every process of the test did, and only then got `evicted`.

@@ -41,4 +41,4 @@ On 13x12 with a spare row, and on 13x13 with a row and a column, a simulated sav
 
 `tools/check-model cut_offs` found no error for rings of 8 to 10 with 1 to 4 spares, in at most 6,157 states, and finds its four planted bugs.
 `ALostRowOrColumn.DoesSoWithNearerPartnersIfNeededNodesAreKept` plays every further node, row and column against the partners, on tori of 4x4 to 7x6.
-240 seeded schedules on 9x5 lost a second row or column, killed or silent, at once or in turn, and repaired it in any order. All ended with a calm run's bits. `tests/jobs/cut_in_two_test.py` does so once on real processes.
+240 seeded schedules on 9x5 lost a second row or column, killed or silent, at once or in turn, and repaired it in any order. All ended with a calm run's bits. `tests/jobs/spares/cut_in_two_test.py` does so once on real processes.

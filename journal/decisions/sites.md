@@ -1,6 +1,6 @@
 # Names that move, IPv6 and signals
 
-Three things that real sites have each broke a job. `tests/jobs/sites_test.py` plays them in namespaces, and all its five tests failed before.
+Three things that real sites have each broke a job. `tests/jobs/network/sites_test.py` plays them in namespaces, and all its five tests failed before.
 
 ## A dead machine's name is given to another
 

@@ -99,7 +99,7 @@ The check judged by reading, and played no job. [A later section](#putting-the-r
 | `6654a7aa` | No founder is killed before the run has a name, and the strikes of `steps-homecomings` may lapse. | looser then | All strikes and kills are back. But founders may now give up, naming the node, as promises 7 and 9 allow. Such a job gets 120 s more, even if nobody had to wait. |
 | `b901ad5f` | If its faults brought no takeover, a trial kills a holder for good. | looser then, in time | The extra kill is gone, and a missed takeover fails. But [a restart waits](../bugs/test-of-takeovers-may-see-none.md) for up to 6 s, so one that takes a whole `suspicion-timeout` passes. |
 | `ca0584de`, `05535e94` | The audit has no corruption by the kernel, and fewer victims. | looser then, in coverage | Corruption is back, by the same rule. Only `mixed-anyone-*` draws victims at each fault, and it has no lossy, slow or flapping links. |
-| `3428e65f`, `f5ff4988` | The drop-in's tests link by memory, and cover less of TCP. | looser then, in coverage | Those of `tests/mpi` with real links now run over both. `DropIn` in `tests/jobs/standby_test.py` ran over TCP, and still has only memory. |
+| `3428e65f`, `f5ff4988` | The drop-in's tests link by memory, and cover less of TCP. | looser then, in coverage | Those of `tests/mpi` with real links now run over both. `DropIn` in `tests/jobs/mpi/standby_test.py` ran over TCP, and still has only memory. |
 | `55e215cc`, `abf24de9` | An allreduce's traffic beside idle spares need not be equal. | looser then, by nothing that is promised | At the old length a node may differ by 96 bytes, and without routers the lists are sorted first. Totals must be equal, and a second length has no tolerance. |
 
 The same check read the later loosenings that the next two sections found, and that have been worked on since. **Three are restored, two are replaced, and two were still looser.**

@@ -4,7 +4,7 @@ What a user of `82ee616`, `125991f3` or `0be8b8c2` meets in this release. Each o
 
 ## Stored files
 
-Only checkpoints and one small named run had tests. `tests/jobs/earlier_releases_test.py` and `ocean_files_test.py` now keep all of these, and nothing had to be mended.
+Only checkpoints and one small named run had tests. `tests/jobs/disks/earlier_releases_test.py` and `ocean_files_test.py` now keep all of these, and nothing had to be mended.
 
 | file | seen |
 | --- | --- |

@@ -70,7 +70,7 @@ class CheckpointsAfterADeath : public testing::TestWithParam<bool> {
 
 INSTANTIATE_TEST_SUITE_P(Told, CheckpointsAfterADeath, testing::Bool());
 
-// tests/jobs/starting_over_unasked_test.py has ranks that were not told.
+// tests/jobs/checkpoints/starting_over_unasked_test.py has ranks that were not told.
 TEST(Checkpoints, ARankAndItsCopyBothLostFailAllAlikeUntilTheJobStartsOver) {
   after_restarting({0, 4}, [](Communicator& world, int& value) {
     EXPECT_EQ(world.barrier().error(), Error::restore_needed);

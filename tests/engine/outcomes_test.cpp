@@ -260,7 +260,7 @@ TEST(Outcome, ACallHasNoMemberBeyondThoseThatEarlierProgramsFillIn) {
   EXPECT_FALSE(zero_copy);
 }
 
-// Any other does not compile: see tests/jobs/operations_test.py.
+// Any other does not compile: see tests/jobs/calls/operations_test.py.
 TEST(Outcome, AnOperationFitsItsOwnElementsAndIntegersOfTheirSize) {
   simulate(kGrid, [](Communicator& world) {
     const auto error = [&](auto element, const auto& op) {

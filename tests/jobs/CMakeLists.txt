@@ -79,12 +79,12 @@ if(IS_ABSOLUTE "${static_cpp_library}" AND NOT GRIDCAST_SANITIZE)
                         LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 endif()
 
-file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
+file(GLOB_RECURSE scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
 foreach(script ${scripts})
   gridcast_script_tests(jobs ${script})
 endforeach()
-gridcast_script_tests(jobs.05d548f0 stored_runs_test.py STORED_BY=05d548f0)
-gridcast_script_tests(jobs.tcp standby_test.py LINKS=tcp)
+gridcast_script_tests(jobs.05d548f0 disks/stored_runs_test.py STORED_BY=05d548f0)
+gridcast_script_tests(jobs.tcp mpi/standby_test.py LINKS=tcp)
 # These wait longest, so they start first even before CTest has timed them.
 set_tests_properties(
   jobs.ALostMachine.whose_script_has_gone_on_waits_beyond_its_usual_patience_for_the_others_to_follow

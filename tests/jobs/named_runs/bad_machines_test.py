@@ -4,7 +4,7 @@ import signal
 
 from harness import main, unsanitized, wait_until, within
 from machine_room import send
-from sites_test import Site
+from network.sites_test import Site
 from troubled_run import TroubledRun
 
 PROMISED_SECONDS = 30  # N4 and N8 of audit/PROMISES.md.

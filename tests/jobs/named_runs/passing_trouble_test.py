@@ -1,7 +1,7 @@
 """Trouble that passes does not make `resume` exit with 2, after which systemd never starts it again."""
 
 from harness import GRIDCAST, main, unsanitized
-from sites_test import Site
+from network.sites_test import Site
 from steered_run import SteeredRun
 
 

@@ -1,7 +1,7 @@
 """Reports that send an operator the wrong way."""
 import json
 
-from half_the_nodes_test import WAITS, kill_together
+from network.half_the_nodes_test import WAITS, kill_together
 from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, wait_until
 
 

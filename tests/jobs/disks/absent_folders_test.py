@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness import CannotRun, known_issue, main
 from machine_room import send
-from sites_test import Site
+from network.sites_test import Site
 from steered_run import STOPPED
 from troubled_run import TroubledRun
 

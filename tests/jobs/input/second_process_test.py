@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 from harness import GRIDCAST, SOURCE, Process, known_issue, main, unsanitized, wait_until
-from replay_test import ReplayTest
+from spares.replay_test import ReplayTest
 from standard_input_test import InputTest
 
 

@@ -5,7 +5,7 @@ import re
 import signal
 import sys
 
-from harness import BUILD, GRIDCAST, JobTest, Process, main, unsanitized, wait_until
+from harness import BUILD, GRIDCAST, SOURCE, JobTest, Process, main, unsanitized, wait_until
 
 
 class SparesTest(JobTest):
@@ -122,7 +122,7 @@ class SparesUnderALauncher(SparesTest):
     def test_a_python_spare_that_is_not_needed_ends_by_system_exit(self) -> None:
         if not list(BUILD.glob("python/gridcast/_native*")):
             self.skipTest("the Python package was not built")
-        script = os.path.join(os.path.dirname(os.path.abspath(__file__)), "python/spare_ends_by_system_exit.py")
+        script = SOURCE / "tests/jobs/python/spare_ends_by_system_exit.py"
         self.assertEnds(self.launch("--grid", "1x3", "--spares", 1, "--", sys.executable, script))
         self.assertEqual([(self.folder / f"process-{number}").read_text() for number in range(3)],
                          ["before and after", "before and after", "before"])

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from harness import GRIDCAST, PATIENCE, main, wait_until, within
-from named_runs_test import NamedRunTest
+from named_runs.named_runs_test import NamedRunTest
 
 
 class FoldersTest(NamedRunTest):

@@ -10,7 +10,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from half_the_nodes_test import kill_together
+from network.half_the_nodes_test import kill_together
 from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, main, wait_until, within
 
 
