@@ -29,3 +29,5 @@ class ProvidedRank {
 
 // Null unless the host has the provider's endpoint open.
 extern "C" GRIDCAST_API gridcast::ofi::ProvidedRank* gridcast_provided_rank();
+// The drop-in's. Whether this thread has entered the host through a call whose flaws it mends.
+extern "C" GRIDCAST_API bool gridcast_mends_this_call();

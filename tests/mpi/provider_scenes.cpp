@@ -1,5 +1,6 @@
 // Plain MPI programs for provider_test.py, each of which checks its own values: provider_scenes
 // NAME
+#include <dlfcn.h>
 #include <mpi.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -45,6 +46,17 @@ Ints values_of(int owner, int count, int more = 0) {
   Ints values(count);
   for (int& value : values) value = static_cast<int>(random());
   return values;
+}
+
+// With STRAIGHT_TO_HOST=NAME, that function is looked up in the host's own library, as ctypes
+// would.
+template <class Function>
+Function* entry(Function* usual, const char* name) {
+  const char* const straight = std::getenv("STRAIGHT_TO_HOST");
+  if (straight == nullptr || std::string(straight) != name) return usual;
+  Dl_info host{};
+  dladdr(dlsym(RTLD_DEFAULT, "MPI_Get_version"), &host);
+  return reinterpret_cast<Function*>(dlsym(dlopen(host.dli_fname, RTLD_LAZY), name));
 }
 
 MPI_Datatype committed(MPI_Datatype type) {
@@ -253,7 +265,7 @@ void matched_receive_with_gaps(bool blocks) {
   MPI_Mprobe(previous, 7, MPI_COMM_WORLD, &message, MPI_STATUS_IGNORE);
   MPI_Status status;
   if (blocks) {
-    MPI_Mrecv(got.data(), 1, committed(every_other), &message, &status);
+    entry(MPI_Mrecv, "MPI_Mrecv")(got.data(), 1, committed(every_other), &message, &status);
   } else {
     MPI_Imrecv(got.data(), 1, committed(every_other), &message, &request);
     MPI_Wait(&request, &status);
@@ -470,7 +482,7 @@ int main(int argc, char** argv) {
       {"trade_until_told", trade_until_told},
       {"finalize_at_exit", finalize_at_exit}};
   int level = argv[1] == std::string("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
-  MPI_Init_thread(&argc, &argv, level, &level);
+  entry(MPI_Init_thread, "MPI_Init_thread")(&argc, &argv, level, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   next = (rank + 1) % size;

@@ -119,6 +119,19 @@ class FlawsOfOpenMpi(ProviderTest):
         else:
             self.assertIn("Open MPI needs libgridcast_openmpi.so", self.failure_of(job))
 
+    def check_way_round_the_drop_in(self, function: str, scene: str, named: str) -> None:
+        job = self.run_mpi(self.scenes(), scene, STRAIGHT_TO_HOST=function)
+        if HOST == "mpich":
+            self.assertEnds(job)
+        else:
+            self.assertIn(f"{named} has gone straight to Open MPI", self.failure_of(job))
+
+    def test_a_start_that_goes_round_the_drop_in_is_refused(self) -> None:
+        self.check_way_round_the_drop_in("MPI_Init_thread", "persistent_send_of_a_row", "MPI_Init")
+
+    def test_a_matched_receive_that_goes_round_the_drop_in_is_refused(self) -> None:
+        self.check_way_round_the_drop_in("MPI_Mrecv", "mrecv_with_gaps", "MPI_Mrecv")
+
 
 class Refusals(ProviderTest):
     def test_a_host_that_would_go_round_the_grid_is_refused(self) -> None:

@@ -45,8 +45,7 @@ HostEndpoint::HostEndpoint(Communicator world)
   if (alike.error() == Error::mismatch)
     refuse_job("all ranks need the drop-in in LD_PRELOAD, or none: " + alike.message());
   require_success(alike);
-  if (!has_drop_in() && host_is_open_mpi())
-    refuse_job("Open MPI needs libgridcast_openmpi.so in LD_PRELOAD, which --mpi has put there");
+  require_drop_in_for("MPI_Init");
 }
 
 ssize_t HostEndpoint::send(const Posting& posting) {
@@ -62,7 +61,10 @@ ssize_t HostEndpoint::receive(const Posting& posting) {
   if ((posting.flags & FI_PEEK) == 0) {
     // A claimed message that is here is written at once, as on the hosts' own networks. Programs
     // count on that: one of mpi4py's tests drops the request and its buffer after one MPI_Test.
-    if ((posting.flags & FI_CLAIM) != 0) take_news(lock, 0ns);
+    if ((posting.flags & FI_CLAIM) != 0) {
+      require_drop_in_for("MPI_Mrecv");
+      take_news(lock, 0ns);
+    }
     note_start();
     return transfers_.receive(posting);
   }

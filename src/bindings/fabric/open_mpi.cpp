@@ -1,6 +1,12 @@
 #include "open_mpi.hpp"
 
 #include <dlfcn.h>
+#include <fmt/format.h>
+
+#include <cstdlib>
+
+#include "ending.hpp"
+#include "gridcast/provided_rank.hpp"
 
 namespace gridcast::ofi {
 namespace {
@@ -15,9 +21,27 @@ bool host_version_starts_with(std::string_view start) {
   return version.starts_with(start);
 }
 
+bool host_is_open_mpi() { return host_version_starts_with("Open MPI"); }
+
 }  // namespace
 
-bool host_is_open_mpi() { return host_version_starts_with("Open MPI"); }
+void require_drop_in_for(std::string_view call) {
+  static const bool is_needed = [] {
+    const char* const launched = std::getenv("GRIDCAST_MPI");  // A static host shows no names.
+    return host_is_open_mpi() || (launched != nullptr && std::string_view(launched) == "openmpi");
+  }();
+  if (!is_needed) return;
+  static const auto mends = reinterpret_cast<decltype(&gridcast_mends_this_call)>(
+      dlsym(RTLD_DEFAULT, "gridcast_mends_this_call"));
+  if (mends == nullptr)
+    refuse_job("Open MPI needs libgridcast_openmpi.so in LD_PRELOAD, which --mpi has put there");
+  if (mends()) return;
+  refuse_job(
+      fmt::format("{} has gone straight to Open MPI, which loses data over libfabric unless "
+                  "libgridcast_openmpi.so sees that call. Link MPI as a shared library, and call "
+                  "it by name or through dlsym(RTLD_DEFAULT), or use --mpi mpich",
+                  call));
+}
 
 bool host_needs_remote_memory() {
   return host_is_open_mpi() && !host_version_starts_with("Open MPI v4.");

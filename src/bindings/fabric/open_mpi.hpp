@@ -5,8 +5,9 @@
 
 namespace gridcast::ofi {
 
-// Only the drop-in keeps that from losing data: see its open_mpi_flaws.hpp.
-bool host_is_open_mpi();
+// Only the drop-in keeps Open MPI from losing data: see its open_mpi_flaws.hpp. This ends the job
+// if the host is Open MPI, and this thread's `call` has not come through the drop-in.
+void require_drop_in_for(std::string_view call);
 
 // The other hosts make their one-sided calls of messages.
 bool host_needs_remote_memory();

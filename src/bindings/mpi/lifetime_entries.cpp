@@ -7,6 +7,7 @@
 
 #include "job.hpp"
 #include "joining.hpp"
+#include "open_mpi_flaws.hpp"
 #include "over_provider.hpp"
 #include "summary.hpp"
 #include "twins.hpp"
@@ -63,6 +64,7 @@ template <class Host, class... Arguments>
 int initialize(Host host, Arguments... arguments) {
   require_right_host();
   require_host_with_libfabric();
+  const MendedCall mended;
   const int code = host(arguments...);
   if (code != MPI_SUCCESS) return code;
   note_this_process_is_the_rank();
@@ -108,6 +110,7 @@ GRIDCAST_ENTRY(Finalize)() {
 #if MPI_VERSION >= 4
 GRIDCAST_ENTRY(Session_init)(MPI_Info info, MPI_Errhandler handler, MPI_Session* session) {
   require_right_host();
+  const MendedCall mended;
   const int code = GRIDCAST_HOST(Session_init)(info, handler, session);
   if (code != MPI_SUCCESS || in_forked_child()) return code;
   const std::scoped_lock lock(sessions_mutex);

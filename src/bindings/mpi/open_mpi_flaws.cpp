@@ -34,7 +34,8 @@ int make_request(const void* data, std::size_t count, MPI_Datatype type, int to,
 }
 
 bool host_would_lose_it(int count, MPI_Datatype type, const MPI_Message* message) {
-  return kForOpenMpi && provided_rank() != nullptr && message != nullptr &&
+  // A program of sessions alone has no provided_rank().
+  return kForOpenMpi && is_meant_for_provider() && message != nullptr &&
          *message != MPI_MESSAGE_NO_PROC && bytes_in(count, type) > 0 && !Datatype(type).dense();
 }
 
@@ -91,11 +92,14 @@ void mend_persistent_sends() {
 
 using namespace gridcast::mpi;
 
+bool gridcast_mends_this_call() { return MendedCall::is_open(); }
+
 GRIDCAST_ENTRY(Mrecv)
 (void* room, int count, MPI_Datatype type, MPI_Message* message, MPI_Status* status) try {
   CountedCall counted("Mrecv", 0, MPI_BYTE);
   counted.pass_on(kPointToPoint);
   const BlockingCall blocking;
+  const MendedCall mended;
   return host_would_lose_it(count, type, message)
              ? receive_and_unpack(room, count, type, message, status)
              : GRIDCAST_HOST(Mrecv)(room, count, type, message, status);
@@ -105,6 +109,7 @@ GRIDCAST_ENTRY(Mrecv)
 
 GRIDCAST_ENTRY(Imrecv)
 (void* room, int count, MPI_Datatype type, MPI_Message* message, MPI_Request* request) try {
+  const MendedCall mended;
   if (!host_would_lose_it(count, type, message))
     return GRIDCAST_HOST(Imrecv)(room, count, type, message, request);
   // The message is on its way already, so this waits for no call of the sender's in particular.

@@ -13,8 +13,13 @@ ofi::ProvidedRank* the_rank = nullptr;
 
 }  // namespace
 
+bool is_meant_for_provider() {
+  static const bool is_meant = std::getenv("GRIDCAST_MPI") != nullptr;
+  return is_meant || the_rank != nullptr;
+}
+
 void require_host_with_libfabric() {
-  if (kForOpenMpi || std::getenv("GRIDCAST_MPI") == nullptr) return;
+  if (kForOpenMpi || !is_meant_for_provider()) return;
   const std::string version = host_version();
   const std::size_t device = version.find("ch4:");
   if (device != std::string::npos && version.find("ofi", device) < version.find('\n', device))
@@ -36,7 +41,7 @@ void find_provider() {
     PMPI_Query_thread(&level);
     return the_rank->sleep_while(BlockingCall::is_open, level == MPI_THREAD_MULTIPLE);
   }
-  if (std::getenv("GRIDCAST_MPI") == nullptr) return;
+  if (!is_meant_for_provider()) return;
   throw JoinError(
       "this MPI does not use Gridcast's libfabric provider, so its messages would go round the "
       "grid. --mpi needs Open MPI with `mtl ofi`, or MPICH with `ch4:ofi`");

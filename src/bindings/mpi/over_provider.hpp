@@ -6,6 +6,7 @@
 
 namespace gridcast::mpi {
 
+bool is_meant_for_provider();  // By the launcher.
 // Before the host's MPI_Init. Ends the job if the launcher means an MPICH to use the provider, and
 // it cannot. Its own complaint would not say what to do.
 void require_host_with_libfabric();
