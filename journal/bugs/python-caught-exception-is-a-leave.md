@@ -27,4 +27,5 @@ Python destroys nothing while it unwinds. The traceback keeps each frame and its
 An independent tester reran the first case: `MembershipChanged` with `with`, and `Mismatch` without, as the README says.
 
 It can also hit an exception that nothing catches, if the interpreter takes over a second to exit. `Departures.a_python_exception_is_a_death` once failed so, at a load of 60 beside a build, in a job that took 15 s.
-Waiting for the exit code with no limit once the interpreter is finalizing should end that case. It is not built.
+Now a rank waits 20 s more for the exit code once the interpreter's exit handlers have run (`expect_exit()`). With no limit, a last step that waits for a rank which is leaving, such as mpi4py's `MPI_Finalize`, would hang.
+`Departures.a_python_exception_is_a_death_if_the_interpreter_is_slow_to_end` failed without that.

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "client/session.hpp"
+#include "gridcast/expect_exit.hpp"
 #include "os/blocked_signals.hpp"
 #include "os/error_output.hpp"
 #include "os/library_thread.hpp"
@@ -22,8 +23,12 @@ namespace {
 using client::Session;
 
 constexpr Duration kWaitForExit = std::chrono::seconds(1);
+// It is limited, since the interpreter's last steps may wait for a rank that waits for this one.
+constexpr Duration kWaitForExpectedExit = std::chrono::seconds(20);
 constexpr Duration kTimeBetweenLooks = std::chrono::milliseconds(10);
 constexpr Duration kWaitForLastLines = std::chrono::seconds(1);
+
+std::atomic<bool> exit_is_expected = false;
 
 // A process that was forked without an exec, such as a worker of Python's multiprocessing, usually
 // ends well with _exit(0), which runs no handler. The field and its flag are in proc_pid_stat(5).
@@ -136,6 +141,7 @@ class Departure {
     try {
       os::start_library_thread("gridcast-leave", [this] {
         std::this_thread::sleep_for(kWaitForExit);
+        if (exit_is_expected) std::this_thread::sleep_for(kWaitForExpectedExit);
         while (may_be_exiting_unheard()) std::this_thread::sleep_for(kTimeBetweenLooks);
         finish();
       }).detach();
@@ -190,3 +196,5 @@ void note_exit_status(int status) { Departure::for_each(&Departure::note_early_s
 void halt_nodes_with_calls_open() { Departure::for_each(&Departure::halt_if_a_call_is_open); }
 
 }  // namespace gridcast::runtime
+
+void gridcast::expect_exit() { runtime::exit_is_expected = true; }

@@ -7,6 +7,7 @@
 //   any other exit                 it dies with its process, so the launcher sees it end first
 //   a second, or another join()    it leaves, since the program evidently goes on
 //
+// After expect_exit(), that second becomes 21.
 // If an exception unwound past the last communicator, the rank dies in each case.
 // The world's leave() comes before all that, and waits for none of it.
 #pragma once

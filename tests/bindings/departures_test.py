@@ -63,6 +63,9 @@ class Departures(ProcessTest):
         self.check_death(*self.python("raise"), code=1)
         self.check_death(*self.python("raise-in-with"), code=1)
 
+    def test_a_python_exception_is_a_death_if_the_interpreter_is_slow_to_end(self):
+        self.check_death(*self.python("raise-slowly"), code=1)
+
     def test_a_failing_sys_exit_is_a_death(self):
         self.check_death(*self.python("exit"))
         self.check_death(*self.python("exit-in-with"))

@@ -2,10 +2,22 @@
 import contextlib
 import signal
 import sys
+import time
 
 import gridcast
 
 HOW = sys.argv[1]
+
+
+class SlowToGo:
+    """Lets go of the communicator as the interpreter ends, and then holds up its exit."""
+
+    def __init__(self, world):
+        self.world = world
+
+    def __del__(self, sleep=time.sleep):
+        self.world.close()
+        sleep(3)
 
 
 def meet(communicator):
@@ -35,4 +47,5 @@ if "with" in HOW:
         raise
 else:
     joined = gridcast.join()
+    last = SlowToGo(joined) if "slowly" in HOW else None
     run(joined)

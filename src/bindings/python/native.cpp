@@ -12,6 +12,7 @@
 
 #include "../c/fortran_access.hpp"
 #include "gridcast/compared_run.hpp"
+#include "gridcast/expect_exit.hpp"
 #include "gridcast/gridcast.hpp"
 #include "gridcast/wait_alone.hpp"
 #include "gridcast/within_node.hpp"
@@ -568,6 +569,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("compared_run", [](const std::map<std::string, std::string>& settings) {
     return compared_run({.settings = settings});
   });
+  py::module_::import("atexit").attr("register")(py::cpp_function(&expect_exit));
   module.def("abort", &gridcast::abort);
   module.def("join", join_or_resume);
 }
