@@ -26,7 +26,7 @@ on the cases are the 5,672 under 10 MB and below 32x32, which are the hard ones.
 | `tree-packing` bids at every size, with figures fitted for it | 98.7% | 1.28 |
 | Short allgathers compete too, and five estimates are refined | 99.0% | 1.38 |
 
-Seeds 1 and 2 were used for fitting, so the result is from others (`results/choices/`):
+Seeds 1 and 2 were used for fitting, so the result is from others (commit `53782fb5` has each case, in `results/choices/*.csv`):
 
 | seed | cases | within 10% | worst |
 | --- | --- | --- | --- |
