@@ -15,14 +15,17 @@ target_link_libraries(sum_cpp PRIVATE gridcast::gridcast)
 add_executable(survive survive.cpp)
 target_link_libraries(survive PRIVATE gridcast::gridcast)
 
-add_executable(checkpoints checkpoints.cpp)
-target_link_libraries(checkpoints PRIVATE gridcast::gridcast)
-
 add_executable(heat heat.cpp)
 target_link_libraries(heat PRIVATE gridcast::gridcast)
 
 add_executable(solver solver.cpp)
 target_link_libraries(solver PRIVATE gridcast::gridcast)
+
+add_executable(plain tutorial/plain.cpp)
+target_link_libraries(plain PRIVATE gridcast::gridcast)
+
+add_executable(resilient tutorial/resilient.cpp)
+target_link_libraries(resilient PRIVATE gridcast::gridcast)
 
 add_executable(sum_c sum.c)
 target_link_libraries(sum_c PRIVATE gridcast::gridcast)

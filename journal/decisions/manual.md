@@ -30,3 +30,21 @@ processes started by hand on real wiring must turn emulation off.
 
 `docs/` is now 171 kB, against an aim of about 110, and the README 6.6. The pages on batches, checkpoints, spares, named runs and four ports are 29 kB of that, and the same features added settings, promises, words and figures to the rest.
 A second pass looked for what is said twice, and an independent check found only 2 kB. Moving more of a user's reference out of `docs/` would meet the figure and help nobody, so it was not done.
+
+## The rewrite for 0.4.0
+
+`docs/*.md` had grown to 241 kB, and a newcomer had no page with a whole program. The earlier passes had shortened sentences, which made them hard to read and gained little. This one removed cases from the pages instead, and wrote what was left in whole sentences.
+
+| what was cut | where it went, and why |
+| --- | --- |
+| Rules for rare layouts and races: tie-breaking disks, stand-ins, closed names, what a second process does with standard input | To a README in each layer's folder, in their old words. They still hold, and a developer must keep them, but a user who follows the short rule never meets them. This is most of the cut, and it has a cost: those pages are not installed. |
+| Each language's spelling of each call, which was on six pages | One table in `languages.md`. The headers have the rest. |
+| Comparisons with older versions, and secondary tables | [The figures' entry](../measurements/figures-of-934770fa.md#figures-that-the-manual-had-until-040). |
+| Limits, programs' errors and compilers' bugs among the known issues | To their topics, by hand. Generating them there was considered, but most were already said in the text, so it would have said them twice. Their tests keep their marks. |
+| Private words: newcomer, senior, stand-in, era, inquest, founding | Replaced or left out. `src/README.md` explains those that the code uses. *Host* and *in vain* stay, since messages print them. |
+| The changelog's lists of features and of fixed losses | Dropped. `journal/bugs` has each loss. Every upgrade step and fixed wrong answer stays. |
+| Five tables in `results/` of each case of `benchmarks/choices`, 4.0 MB | Removed. Entries quote only their summaries, and `53782fb5` has them. Every other file is in a folder that an entry cites. |
+
+The fifteen promises were split into lists and otherwise left alone, so their page shrank least.
+
+The tutorial's model kills its own rank in a given step, if it finds a file. `--faults` would have been the product's own way, but its times race the program's length, in CI and on a reader's machine alike.

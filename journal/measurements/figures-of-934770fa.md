@@ -84,3 +84,90 @@ The 2x2 kernel grid's timesteps took 423 to 433 ms at 10 Gbit/s, and 171 to 181 
 The drop-in's one ratio over its benchmark's limit was an allgather of 20 MiB, with 16 ranks on 2x2 over loopback.
 An `alltoall` of 1 and 16 MB took 2.40 and 1.48 of Open MPI's time among 8 ranks, and 3.15 and 1.93 among 24.
 A rank's part of an exact sum took 1.20 to 1.34 times a plain loop (`build/time-exact-sum`).
+
+## Figures that the manual had until 0.4.0
+
+| against | median timestep: then | now | CPU seconds of a run: then | now |
+| --- | --- | --- | --- | --- |
+| `19bb3dd`, the first version to run it | 5.56 to 6.04 s | 5.05 to 5.06 s | 582 to 637 | 327 to 382 |
+| `82ee616`, before spares and checkpoints | 5.06 to 5.07 s | 5.07 to 5.09 s | 357 to 381 | 359 to 399 |
+
+So it is faster than the first, and level with the second. **A damaged grid is 3% slower than it once was.** With 10
+dead nodes and 4 cuts (`workloads/damaged.toml`, four timesteps) the median is 1.15 to 1.19 of the bound, where
+`24e4f93` takes 1.12 to 1.13. The first timestep took 5.9 to 6.5 s, and missed its window in one run of three.
+
+| what `gridcast bench` ran | aim | result |
+| --- | --- | --- |
+| The target at `--scale 50`, with three deaths: 16,640 processes on 32 virtual machines of 8 cores | A start in 20 s | 9.5 to 13.2 s |
+| | A death loses under 35 s | 7.2, **46.5** and 22.8 s |
+| | Timesteps are then within 8% of its healthy ones | 7.24 s without saves. Its first took 8.75, and an undisturbed run's last 6.76. |
+| The same on 32x33 and one machine, with the ten deaths and repairs of `benchmarks/deaths` | None loses over 35 s | Deaths lost 4.3 to 30.5 s, and repairs 7.7 to 9.0. |
+| `replay.toml --simulate`, with a death at the end of a save: with no computing; with 0.5 s | At most 8 s behind; 10 s | 6.1 s; 8.8 s |
+| `replay.toml --grid 32x33 --scale 50`, on one machine of 32 Zen 3 cores: three runs | At most 10 s behind | 7.7 s. Timesteps take 5.6 s before the death and 5.75 after, without saves. |
+| `forecast.toml` there, without its fault: three runs | Timesteps of 5.4 s | 5.36 to 5.41 s, without saves |
+| `replay.toml` on such a machine, with ten deaths and repairs, one every three timesteps: two runs | None loses over 10 s, and no repair over 3 | 17 deaths lost 3.9 to 6.0 s, and three **10.7 to 13.8**. Repairs lost **6.3 to 17.6**, with their saves. With no fault, that job fell **18 s** behind in 37 timesteps. |
+| A repair in that job, simulated on 4x5 | At most 3 s | 2.05 s besides a save that was due anyway, and **4.1 s** with it |
+| A simulated day of it on 4x5 at scale 500, with 0.5 s of computing and 96 deaths and repairs (`benchmarks/replays day`) | | At most 19.7 s behind, and over 10 s for 333 s |
+| `spares.toml --scale 32`: 1,056 nodes of one rank, on one machine | No fault loses over 30 s | Two deaths lost 14.7 and 25.4 s, a slow node 29.1 and a repair 8.1. |
+| | The last timesteps are within 8% of the first | 5.46 s against 5.42 |
+
+On an earlier version, `outages.toml --resume` at full size on such virtual machines went on by itself after a death, a
+destroyed machine and a power cut, but **five timesteps then averaged 6.6 to 8.4 s**, where the aim is 6.
+
+| grid | ranks a node | aim | 1 MB | 8 MB | 64 MB |
+| --- | --- | --- | --- | --- | --- |
+| 1x1 | 8 | 0.6 | 0.45 (0.5; 5.1) | 0.45 (0.5; 3.0) | 0.45 (0.5; 2.7) |
+| 1x1 | 24 | 0.6 | 0.33 (0.3; 2.4) | 0.38 (0.4; 2.1) | 0.38 (0.4; 1.9) |
+| 1x2 | 4 | 0.65 | | 0.50 (1.2; 5.1) | 0.44 (1.0; 3.1) |
+| 1x2 | 12 | 0.65 | | 0.48 (0.6; 2.9) | 0.44 (0.6; 2.4) |
+
+One emulated run of the main job with `--grid 2x3 --ranks-per-node 32 --scale 1` took 1.016 of its bound, where the aim
+is 1.06, and 29 CPU seconds a timestep. **An `alltoall` of 1 to 16 MB among a node's 8 or 24 ranks takes 1.5 to 3.2
+times Open MPI's time** (`benchmarks/against-peers`).
+
+| | C++ | C | Fortran | Python | drop-in | Open MPI |
+| --- | --- | --- | --- | --- | --- | --- |
+| `2x2`: 32 B, in us | 89 | 85 | 92 | 108 | 101 | 34 |
+| 16 MB, in ms | 8.4 | 8.4 | 9.9 | 9.8 | 8.5 | 20.3 |
+| `1x1 --per-node 8`: 64 B, in us | 2 | 2 | 2 | 11 | 23 | 2 |
+| 16 MB, in ms | 7.7 | 9.5 | 13.9 | 9.3 | 10.0 | 24.5 |
+
+On an earlier version (`benchmarks/mpi-drop-in`), it halved the times of GPAW and Quantum ESPRESSO on links of 100
+Mbit/s, as tuning Open MPI did, and **CP2K, PETSc, LAMMPS, NWChem and FFTW gained nothing**. **It also needed spare
+CPU**: with none, long sums took 1.2 to 1.6 of Open MPI's time, or 3.0 with the program's own operation.
+
+Planning the last grid takes a node 77 ms, which is 0.35 of the time in `82ee616` (`build/time-planning`, three runs
+each on a busy machine).
+
+- On a virtual machine whose host took CPU away, whole runs on fast links took 2 to 8 times as long, and once 20. Short
+  sums then took 4 to 26 ms. No run beside the peers above did so, but their host was calm.
+- Over TCP alone, the main job filled 32 cores and took 1.46 of its bound, or 1.76 encrypted (`--transport tcp`).
+- At full size on 32 virtual machines (`--hosts`) it missed 2 windows of 200, and many on machines that failed
+  `gridcast check`.
+- Simulated with a row on each machine (`benchmarks/damaged-machines`), a mesh missed the window by 3%, and 10 dead
+  nodes with 4 cuts missed it half of the time.
+- `workloads/worn.toml`, which piles up slow links, missed windows on a busy host.
+- Of 1,100 simulated calls on odd grids, 6 took over 1.25 of their time in `82ee616`, and the worst 3.5. The mean was
+  0.98.
+- The worst plan of 8,800 heavily damaged grids took 1.9 s of CPU.
+- Simulating 64x64 took 0.56 of the CPU time of `82ee616`, where the aim is 0.4.
+
+| data | bytes sent | simulated, at full size | 1,024 processes on 32 cores, at scale 10 |
+| --- | --- | --- | --- |
+| A global ocean, of which about half is land | 47% | 0.48 | 0.90 to 0.99 |
+| The same, with a sum that is zero but for each rank's own part, as in ROMS | 35% | 0.39 | 0.77 to 0.99 |
+| Open sea, with turbulent water and no land | 86% | 0.89 | 1.01 to 1.26 |
+| Random bytes, or `compress` off | 100% | 1.02 | 1.07 to 1.20 |
+
+The last column has the medians of three runs of `benchmarks/compression`, on Zen 3 cores whose host was stealing CPU.
+**There the cores set the time, and not the links.** With a quiet host the global ocean takes 0.83. Made to compress
+always, it took 0.73, and 0.50 to 0.58 as 160 processes on four Zen 5 cores. A save lasts as long as its wettest rank
+needs: with open sea, 0.86 of its raw time on 16 processes.
+
+On links that the kernel enforces, `FIELD=boundary.f64 benchmarks/against-open-mpi` sends the global ocean. On 2x2 at 1
+Gbit/s and full size, a timestep takes 1.9 s, and 4.2 with `compress` off.
+
+**Where a host steals CPU from a full machine, `auto` has been slower than `off`**, by up to 15% on open sea. The rule
+of a quarter, below, is meant to end that. Beside programs that take 15% of each core, open sea now gains 6%, but it has
+not been measured under real theft. Links of 10 and 25 Gbit/s lose nothing. The journal
+(`journal/decisions/coding-short-of-cpu.md`) has each run.

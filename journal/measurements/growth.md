@@ -1,6 +1,6 @@
 # Growth, and running for days
 
-![Time, memory, planning and recovery against the number of nodes](../../docs/growth.png)
+![Time, memory, planning and recovery against the number of nodes](growth.png)
 
 `workloads/growth.toml` on real processes, on [8-core virtual machines](../../results/machines/README.md),
 one run of each. Time is the median of three healthy timesteps; a node is killed in the fourth.

@@ -9,6 +9,7 @@ README = SOURCE / "README.md"
 PAGES = [*sorted((SOURCE / "docs").glob("*.md")), SOURCE / "src/plan/README.md"]
 API = SOURCE / "docs/api.md"
 MPI = SOURCE / "docs/mpi.md"
+TUTORIAL = SOURCE / "docs/tutorial.md"
 
 
 def blocks(page, language):
@@ -47,16 +48,17 @@ class Documents(ProcessTest):
         (loop,) = (block for block in blocks(API, "cpp") if "world.successes() <" in block)
         self.assertIn(loop, (SOURCE / "examples/survive.cpp").read_text())
 
-    def test_the_loop_that_restores_checkpoints_is_the_one_that_is_built(self) -> None:
-        (loop,) = blocks(SOURCE / "docs/checkpoints.md", "cpp")
-        self.assertIn(loop, (SOURCE / "examples/checkpoints.cpp").read_text())
+    def test_the_tutorials_code_is_the_code_that_is_built(self) -> None:
+        model, loop = blocks(TUTORIAL, "cpp")
+        self.assertIn(model, (SOURCE / "examples/tutorial/plate.hpp").read_text())
+        self.assertIn(loop, (SOURCE / "examples/tutorial/resilient.cpp").read_text())
 
     def test_the_loop_that_redoes_a_batch_is_the_one_that_is_built(self) -> None:
         (loop,) = blocks(SOURCE / "docs/batches.md", "cpp")
         self.assertIn(loop, (SOURCE / "examples/solver.cpp").read_text())
 
     def test_the_commands_of_the_other_pages_run(self):
-        for page in sorted(set(PAGES) - {API, MPI}):
+        for page in sorted(set(PAGES) - {API, MPI, TUTORIAL}):
             with self.subTest(page.name):
                 self.run_commands(page)
 
@@ -64,6 +66,13 @@ class Documents(ProcessTest):
         script = re.search(r"^    prefix=.*?\n\n", (SOURCE / "docs/installing.md").read_text(), re.M | re.S)[0]
         script = script.replace("--install build", f"--install {BUILD}")
         self.assertIn("6 ranks sum to 21", self.execute("bash", "-ec", script))
+
+    def test_the_tutorial_builds_and_runs_from_an_install(self) -> None:
+        prefix = self.folder / "installed"
+        self.execute("cmake", "--install", BUILD, "--prefix", prefix)
+        variables = re.findall(r"^    export .*\n", (SOURCE / "docs/installing.md").read_text(), re.M)
+        said = self.execute("bash", "-ec", "".join([*variables, *blocks(TUTORIAL, "sh")]), prefix=str(prefix))
+        self.assertIn("run plate has finished", said)
 
     def test_the_first_program_is_the_one_that_is_built(self):
         self.assertIn(blocks(README, "cpp")[0], (SOURCE / "examples/sum.cpp").read_text())

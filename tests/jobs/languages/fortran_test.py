@@ -29,7 +29,7 @@ class Fortran(FortranTest):
         self.check("buffers", "empty_parts")
 
     @shows_only_with("gfortran")
-    @known_issue("hang or refusal",
+    @known_issue("limit",
                  trigger="With gfortran, each of a call's buffers is an empty part or expression, or like `a(5:3)`.",
                  effect="They look like assumed-size arrays, and are refused.", way_round="Pass `a(1:0)`.")
     def test_both_buffers_may_be_empty_parts(self) -> None:
@@ -89,7 +89,7 @@ class Fortran(FortranTest):
         self.check("buffers", "reshaped")
 
     @shows_only_with("gfortran", oldest=13)
-    @known_issue("hang or refusal",
+    @known_issue("limit",
                  trigger="From gfortran 13, a local array was allocated by `a = reshape(...)`, `pack` or the like.",
                  effect="Its spacing is left unset, so it can be refused as not contiguous.",
                  way_round="Allocate it first, and assign to `a(:)`.")
@@ -120,7 +120,7 @@ class Fortran(FortranTest):
     def test_a_communicator_can_decline_its_requests_copies(self) -> None:
         self.check("buffers", "declined_copies")
 
-    @known_issue("memory", trigger="A Fortran call has two buffers, and its output is not all zeros.",
+    @known_issue("limit", trigger="A Fortran call has two buffers, and its output is not all zeros.",
                  effect="The call holds a copy of the output, or is `refused`.", way_round="Zero it first.")
     def test_a_blocking_call_holds_no_copy_of_a_separate_output(self) -> None:
         self.check("buffers", "sum_without_a_copy")

@@ -41,6 +41,11 @@ class KnownIssues(JobTest):
         self.run_tool_on(f"@{MARK}\ndef a(): pass\n")
         self.assertIn("No known bug gives a wrong result", (self.folder / "README.md").read_text())
 
+    def test_a_limit_has_no_row_and_is_not_counted(self) -> None:
+        page = self.run_tool_on(f"@{MARK.replace('delay', 'limit')}\ndef a(): pass\n")
+        self.assertNotIn(ROW, page)
+        self.assertIn("has 0 other issues", (self.folder / "README.md").read_text())
+
     def test_tests_that_share_a_mark_make_one_row(self):
         page = self.run_tool_on(f"late = {MARK}\n@late\ndef a(): pass\n@late\ndef b(): pass\n")
         self.assertEqual(page.count(ROW), 1)
