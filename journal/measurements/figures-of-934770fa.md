@@ -87,6 +87,8 @@ A rank's part of an exact sum took 1.20 to 1.34 times a plain loop (`build/time-
 
 ## Figures that the manual had until 0.4.0
 
+They are in its words. In the table of sums among many ranks, brackets hold the CPU time over the peer's, and the time over the roofline.
+
 | against | median timestep: then | now | CPU seconds of a run: then | now |
 | --- | --- | --- | --- | --- |
 | `19bb3dd`, the first version to run it | 5.56 to 6.04 s | 5.05 to 5.06 s | 582 to 637 | 327 to 382 |
