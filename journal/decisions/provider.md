@@ -37,7 +37,27 @@ With several ranks a node, summing node by node took 0.53 to 0.77 of the host's 
 | A wait that only a message can end sleeps for 2 ms at a time, and not from 100 us up | MITgcm's CPU time fell from 8.2 to 10.0 s to 6.2 to 7.7, in five runs of each in turn. Its wall time was 5.1 to 9.1 s and 5.3 to 7.2. |
 | A taken call polls the host every 4 ms at most while that is idle, and not every 50 us | The main job's later timesteps on 8x8 took 8.5 and 6.0 s, from 10.3 to 10.9. The load differed between those runs. |
 
-MITgcm sent one write for each message, as Open MPI does. Joining a rank's consecutive `MPI_Isend`s into one write is the next thing that I would try.
+## Why MITgcm is not as fast as under Open MPI
+
+This is its baroclinic gyre on 2x2 with one rank a node, over loopback TCP. The times are its own, of 400 steps without the start, in three turns. It had eight cores to itself, on a machine whose others were busy.
+
+| | seconds | over Open MPI's median |
+| --- | --- | --- |
+| Open MPI | 4.23, 3.99, 3.75 | |
+| `--mpi` | 5.86, 5.18, 5.66 | 1.42 |
+| A rank holds its short sends until it next waits (the commit "Try holding a rank's short sends") | 4.92, 5.01, 4.32 | 1.23 |
+
+In the profile the model has 17% of the samples, the kernel 47%, waiting 5%, and the library with the C library about 25%. No other function of ours has over 0.5%.
+Each message is one `send()`, as in Open MPI. Ours is also authenticated, kept for resending and given credit, and signals are blocked while the rank drives its node. On those cores a ping-pong of 240 B took 9.4 us against 6.3.
+So with as many writes as Open MPI, 1.0 would need all of that to be free. Only fewer writes can reach it.
+
+**Holding sends is not kept.** It halves the halos' writes only since the eastern and western neighbours of a 2x2 grid are one rank. On a lab's grid they differ.
+And a rank that computes after its `MPI_Isend` would hold the message until its node's next look, which is up to 2 ms away.
+
+## With no route between ranks
+
+The gyre ran 3,000 steps on four network namespaces, wired as a 2x2 mesh with no IP forwarding, and with a bridge for the launchers. One cable was taken down at step 600. The restart files had `mpirun`'s bits.
+Each machine sent 0.5 MB over the bridge, and 1.0 to 1.7 GB over its cables. `jobs.CardsThatComeAndGo.an_mpi_program_needs_no_route_between_its_ranks` takes the launchers' network down too.
 
 ## What the hosts get wrong
 

@@ -4,7 +4,8 @@ import os
 import re
 import signal
 
-from harness import GRIDCAST, PATIENCE, Process, main, wait_until, within
+from harness import GRIDCAST, PATIENCE, Process, main, unsanitized, wait_until, within
+from mpi.mpi_runs_test import bits
 from sites_test import Site
 
 
@@ -88,6 +89,29 @@ class CardsThatComeAndGo(Site):
         self.assertTrue(within(PATIENCE, lambda: len(lives.findall(self.launchers[1].output())) > 1))
         self.assert_goes_on()
         self.assertNotIn("attempt 2", self.launchers[0].output())
+
+    @unsanitized
+    def test_an_mpi_program_needs_no_route_between_its_ranks(self) -> None:
+        """With the office down and a cable out, ranks 0 and 1 have only machine 2 between them, which routes no IP."""
+        def saves() -> int:
+            return len(list(self.folder.glob("restart-*-0")))
+
+        self.wire("10.78.{cable}.{end}")
+        self.plug(0, 1, 2)
+        jobs = [self.on(at, "run", "--mpi", "openmpi", "--grid", "1x3", "--wiring", "wiring", "--key-file", self.key,
+                        "--", self.built("tests/restarting_model_openmpi")) for at in range(3)]
+        wait_until(saves, "the first restart files")
+        for at in range(3):
+            self.inside(at, "ip link set office down")
+        self.inside(0, "ip link delete east")
+        goal = saves() + 3
+        self.assertTrue(within(PATIENCE, lambda: saves() >= goal))
+        for at in range(3):
+            self.inside(at, "ip link set office up")
+        (self.folder / "next-end").write_text("1")
+        (self.folder / "next-end").rename(self.folder / "end")
+        output = "".join(map(self.assertEnds, jobs))
+        self.assertIn(bits(int(re.findall(r"step (\d+) has", output)[0]), 3), output)
 
 
 if __name__ == "__main__":
