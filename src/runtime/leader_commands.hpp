@@ -23,7 +23,6 @@ class LeaderCommands {
     has_any_ = true;
   }
 
-  bool has_any() const { return has_any_; }
   std::vector<engine::Command> take() {
     if (!has_any_) return {};
     const std::lock_guard lock(mutex_);

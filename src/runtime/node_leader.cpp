@@ -83,9 +83,6 @@ class NodeLeader final : public NodeClient {
   }
 
   void post(engine::Command&& command) noexcept override {
-    static const bool holds = std::getenv("TRIAL_HOLD_SENDS") != nullptr;
-    if (holds && keeps_node_ && std::holds_alternative<engine::Post>(command))
-      return commands_.put(std::move(command));
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
     commands_.put(std::move(command));
@@ -126,7 +123,6 @@ class NodeLeader final : public NodeClient {
     if (!progress_lock || !running()) return;
     const os::StandardArithmetic arithmetic;
     os::Spinner one_look;
-    if (commands_.has_any()) work();
     spin_and_work(came, one_look);
     stop_driving(came);
   }
@@ -196,7 +192,6 @@ class NodeLeader final : public NodeClient {
     news_.change(0);
     caller_drives_ = true;
     const Time came = os::clock_now();
-    if (commands_.has_any()) work();
     spinner_.begin_wait(came);
     // Short slices cost four system calls, which a short collective would feel.
     const Time long_wait_from = came + std::chrono::milliseconds(2);
@@ -256,7 +251,6 @@ class NodeLeader final : public NodeClient {
 
   void hand_node_back() {
     keeps_node_ = false;
-    if (commands_.has_any() && running()) work();
     driver_->set_timer();
     news_.change(EPOLLIN);
   }
