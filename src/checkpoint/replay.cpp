@@ -33,9 +33,9 @@ void Replay::on_call(const PendingCall& pending, engine::CollectiveArgs& call) n
 // The call is marked even if this rank's record is spoilt, since that decides its plan.
 void Replay::record_call(const PendingCall& pending, engine::CollectiveArgs& call) {
   const NextCall next(call, pending);
-  const bool is_kept = why_spoilt().empty();
-  call.recorded = {base, is_kept ? record.digest_of(next) : 0, next.is_kept_by_ranks};
-  if (!is_kept) return;
+  call.recorded = {.base = base, .is_kept_by_ranks = next.is_kept_by_ranks};
+  if (!why_spoilt().empty()) return;
+  record.mark_with_digest(next, *call.recorded);
   if (next.shared_bytes > 0 && !next.is_kept_by_ranks && !engine::is_heard(call))
     return spoil(fmt::format("spares do not listen to a {}", name(call.collective)));
   record.open(next);

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/block_checksum.hpp"
 #include "client/replay_layer.hpp"
+#include "engine/digest_keeping.hpp"
 #include "engine/local_view.hpp"
 #include "engine/problem.hpp"
 
@@ -13,6 +15,7 @@ namespace {
 constexpr std::size_t kBytesOfACall = 128;
 // In a batch. A longer one takes about as long as the fence that lets spares hear it.
 constexpr std::size_t kLongestKeptResult = 64 << 10;
+constexpr std::size_t kLongestInputReadFirst = 64 << 10;
 
 std::uint64_t checksum_of(const engine::Messages& messages) {
   std::uint64_t checksum = 0;
@@ -43,6 +46,12 @@ NextCall::NextCall(const engine::CollectiveArgs& call, const PendingCall& pendin
   // Only the node may write a result that its ranks share, so that must be heard.
   is_kept_by_ranks = place && all_get_it && !call.shares_result && shared_bytes > 0 &&
                      shared_bytes <= kLongestKeptResult;
+  const CallBuffers& buffers = pending.buffers;
+  const bool moves_own_input =
+      buffers.unfinished_copy() == nullptr && !buffers.shared_copies() && !buffers.owners()[0];
+  is_long_sum_of_ranks = call.collective == Collective::allreduce && call.op != Op::custom &&
+                         !place && world.homes.per_node() > 1 && moves_own_input &&
+                         input.size() > kLongestInputReadFirst;
 }
 
 ReplayRecord::ReplayRecord(ImageMemory& memory, const SaveTiming& bounds)
@@ -84,11 +93,21 @@ void ReplayRecord::spoil(std::string_view cause) noexcept {
   if (why_spoilt_.empty()) why_spoilt_ = cause.substr(0, engine::kLongestReason);
 }
 
+std::uint64_t ReplayRecord::digest_without_input(const NextCall& next) const {
+  return base::checksum_of_numbers(next.place > 0U ? last_digest_ : 0, next.fingerprint,
+                                   checksum_of(next.call.sends), checksum_of(next.call.receives));
+}
+
 std::uint64_t ReplayRecord::digest_of(const NextCall& next) {
-  const std::uint64_t earlier = next.place > 0U ? last_digest_ : 0;
-  return last_digest_ = base::checksum_of_numbers(
-             earlier, next.fingerprint, checksum_of(next.call.sends),
-             checksum_of(next.call.receives), memory_.checksum(next.input));
+  return last_digest_ =
+             engine::with_input(digest_without_input(next),
+                                memory_.has_real_bytes() ? base::BlockChecksum::of(next.input)
+                                                         : memory_.checksum(next.input));
+}
+
+void ReplayRecord::mark_with_digest(const NextCall& next, engine::Recorded& recorded) {
+  recorded.lacks_input = next.is_long_sum_of_ranks && memory_.has_real_bytes();
+  recorded.digest = recorded.lacks_input ? digest_without_input(next) : digest_of(next);
 }
 
 void ReplayRecord::keep_blocks(std::size_t index, const NextCall& next) {
@@ -118,6 +137,7 @@ void ReplayRecord::open(const NextCall& next) {
   const engine::CollectiveArgs& call = next.call;
   OpenCall open{.call = {next.sequence, next.fingerprint},
                 .digest = call.recorded.value().digest,
+                .lacks_input = call.recorded.value().lacks_input,
                 .keeps_result = next.is_kept_by_ranks,
                 .has_result_as_input =
                     call.collective == Collective::broadcast && call.root == next.world.rank};
@@ -143,6 +163,7 @@ bool ReplayRecord::note_success(const engine::Finished& success, PendingCall& pe
   if (answered_ == open_.size() || open_[answered_].call.sequence != success.sequence) return false;
   OpenCall& open = open_[answered_];
   open.call.algorithm = success.algorithm;
+  if (open.lacks_input) open.digest = success.kept_digests.at(0).second;
   if (open.keeps_result) {
     keep_result(calls_.size() + answered_,
                 open.has_result_as_input ? input_of(pending) : pending.node_output());

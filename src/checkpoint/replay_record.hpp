@@ -49,6 +49,7 @@ struct NextCall {
   std::uint64_t fingerprint;
   std::size_t shared_bytes;  // Of a result that is no sender's block.
   bool is_kept_by_ranks;
+  bool is_long_sum_of_ranks;  // Of a node's several ranks, each of which moves its own input.
 };
 
 // Of one rank: one for each call that has them.
@@ -74,6 +75,8 @@ class ReplayRecord {
   std::uint64_t digest_of(const NextCall& next);
   void keep_blocks(std::size_t index, const NextCall& next);
   void open(const NextCall& next);
+  // In place of digest_of(), for a new call. It may leave the input to the node.
+  void mark_with_digest(const NextCall& next, engine::Recorded& recorded);
   // Returns false unless it is of the oldest call that had no result.
   bool note_success(const engine::Finished& success, PendingCall& pending);
   void keep_result(std::size_t index, std::span<const std::byte> result);
@@ -109,12 +112,14 @@ class ReplayRecord {
   struct OpenCall {
     CallInRecord call;
     std::uint64_t digest = 0;
+    bool lacks_input = false;  // Its outcome then has the whole digest.
     bool keeps_result = false;
     bool has_result_as_input = false;  // A broadcast's root has.
     std::optional<Redo> redo;          // Unless it is sure to commit.
     std::size_t redo_bytes = 0;
   };
 
+  std::uint64_t digest_without_input(const NextCall& next) const;
   void commit(std::size_t calls, const engine::KeptDigests& kept_digests);
   void note_own_room();
 

@@ -165,6 +165,7 @@ bool Attempt::advance_call() {
     const bool awaits_seat = claim_ && !claim_->gets_seat(commit_.matched());
     awaits_match = awaits_seat ? !commit_.matched() : transfer_->awaits_match();
     more = !awaits_seat && !awaits_match && transfer_->run();
+    if (digests_.lacks_inputs()) digests_.add_inputs(waves_, transfer_->buffers());
   }
   if ((!transfer_ || transfer_->done()) && lease_.is_held() && digests_.has_all() &&
       !commit_.delivered())

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "base/block_checksum.hpp"
 #include "base/invariant.hpp"
 #include "engine/heard_results.hpp"
 #include "engine/input_copy.hpp"
@@ -308,6 +309,13 @@ std::vector<Combined> Buffers::fetch_input(Range range) {
 Combined Buffers::fetch_output(Range range) {
   return outputs_.empty() ? fetch_input(range).front()
                           : fetch({outputs_.data(), 1}, range, Staging::Source::output);
+}
+
+std::optional<std::uint64_t> Buffers::checksum_of_input(Slot slot) {
+  if (staging_) return staging_->checksum_of_input(slot);
+  const auto is_of_slot = [slot](const Mapping& input) { return input.front().slot == slot; };
+  const Mapping& input = *std::ranges::find_if(inputs_, is_of_slot);
+  return base::BlockChecksum::of(read(input, input.front().range).bytes());
 }
 
 void Buffers::list_working_set(base::WorkingSet& set) const {

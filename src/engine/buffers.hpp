@@ -56,6 +56,8 @@ class Buffers {
   std::vector<Combined> fetch_input(plan::Range range);
   std::size_t fetches_of_input() const;
   Combined fetch_output(plan::Range range);
+  // See Staging::checksum_of_input(). Without a staging, it reads the input at once.
+  std::optional<std::uint64_t> checksum_of_input(Slot slot);
 
   void list_working_set(base::WorkingSet& set) const;
 

@@ -124,10 +124,12 @@ struct Moment {
 // Of a call of the world that a newcomer may have to make again. See replay.hpp.
 struct Recorded {
   Sequence base = 0;  // The begin_timestep() that made the confirmed checkpoint.
-  std::uint64_t digest =
-      0;  // Of this rank's fingerprint and input, and of its batch's earlier ones.
+  // Of this rank's fingerprint and input, and of its batch's earlier ones.
+  std::uint64_t digest = 0;
   bool is_kept_by_ranks = false;  // A batch's short result, which no spare then hears.
-  auto fields() { return std::tie(base, digest, is_kept_by_ranks); }
+  // The digest lacks the input, which the node adds (digest_keeping.hpp). Only for an allreduce.
+  bool lacks_input = false;
+  auto fields() { return std::tie(base, digest, is_kept_by_ranks, lacks_input); }
 };
 using KeptDigests = std::vector<std::pair<Rank, std::uint64_t>>;
 
@@ -437,7 +439,7 @@ struct Finished {
   std::optional<Opened> created;
   std::string reason;
   Epoch epoch{};             // The node's latest map. Only a real driver fills it in.
-  KeptDigests kept_digests;  // If a recorded call has committed: of the ranks that this one keeps.
+  KeptDigests kept_digests;  // If a recorded call has committed. See DigestKeeping::kept_by().
   bool is_fence = false;     // Of a batch (batch_run.hpp), and so it has committed.
 
   auto fields() {

@@ -54,6 +54,7 @@ class Execution : ExecutionTables {
   // After a run. If neither holds, only a packet or a new map can give it more to do.
   bool awaits_port() const { return !outboxes_.empty() || !ready_for_port_.empty(); }
   bool is_staged() const { return read_ahead_ != nullptr; }
+  Buffers& buffers() { return buffers_; }
   const plan::Program& program() const { return *program_; }
   const plan::Problem& problem() const { return buffers_.problem(); }
   void list_working_set(base::WorkingSet& set) const;

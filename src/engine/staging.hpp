@@ -36,6 +36,9 @@ class Staging {
   // combined in rank order. The output is read after all that was delivered to it before.
   virtual Combined fetch(std::span<const RankBytes> pieces, std::size_t size, Source source) = 0;
   virtual void deliver(std::span<const RankBytes> pieces, const fabric::Payload& payload) = 0;
+  // Of a call whose digest lacks its input, as a base::BlockChecksum. It is there by the time that
+  // the fetches of all the input have come.
+  virtual std::optional<std::uint64_t> checksum_of_input(Slot slot) const = 0;
   // For more deliveries. The ranks make room by themselves, whatever else the call waits for.
   virtual bool has_room() const = 0;
   virtual bool has_delivered_all() const = 0;

@@ -58,6 +58,7 @@ class Transfer {
   void on_go(bool by_relays);
   // In a batch: it waits for no wave, borrows no link, and needs no buffers once it is done.
   void go_without_commit();
+  Buffers& buffers() { return execution_->buffers(); }
   void let_go_of_buffers() { execution_->let_go_of_buffers(); }
   // All members are known to have made this call, so it needs none of NodeContext::head_starts.
   void on_matched() {

@@ -105,8 +105,12 @@ class LocalStages::Stage final : public engine::Staging {
       member.is_staged = is_staged_[slot] = !station.is_the_nodes;
       member.inward.track = &station.inward;
       member.outward.track = &station.outward;
-      if (combines && !member.is_staged)
-        member.nodes_mover.emplace(all.node_, sheet_, place, Mover::Call{call->type, call->op});
+      if (combines && !member.is_staged) {
+        member.nodes_mover.emplace(
+            all.node_, sheet_, place,
+            Mover::Call{
+                .type = call->type, .op = call->op, .to_checksum = Mover::to_checksum(*call)});
+      }
     }
     sheet_.id = id_;
     for (std::size_t place = 0; place < calls.size(); ++place) {
@@ -161,6 +165,12 @@ class LocalStages::Stage final : public engine::Staging {
       all_.memory_.write(piece.slot, piece.address, payload.slice(piece.offset, piece.size),
                          output_size_);
     }
+  }
+
+  std::optional<std::uint64_t> checksum_of_input(engine::Slot slot) const override {
+    const Station& station = sheet_.station(by_slot_[slot] - members_->data());
+    if (!station.has_checksum.load(std::memory_order_acquire)) return std::nullopt;
+    return station.checksum;
   }
 
   bool has_room() const override { return undelivered_ < kMostUndelivered; }

@@ -20,6 +20,11 @@ void NodeReach::ring_node() const {
   board.bell.ring_by([this] { os::ring(*wake_fd); });
 }
 
+std::span<const std::byte> Mover::to_checksum(const engine::CollectiveArgs& call) {
+  if (!call.recorded || !call.recorded->lacks_input) return {};
+  return {reinterpret_cast<const std::byte*>(call.input), call.count * call.element};
+}
+
 // All stations of a chain cut the same moves into the same strides.
 bool Mover::can_move_in() const {
   return station().inward.ordered.load(std::memory_order_acquire) > moves_in_ &&
@@ -60,6 +65,7 @@ std::size_t Mover::move_in() {
   const Move& move = track.moves[moves_in_ % Track::kLength];
   const std::size_t size = std::min(move.size - part_in_, sheet_.is_chain ? kStride : SIZE_MAX);
   make(move, part_in_, size);
+  if (!checksum_.value()) add_to_checksum(move.address + part_in_, size);
   station().bytes_in.store(bytes_in_ += size, std::memory_order_release);
   part_in_ += size;
   if (part_in_ == move.size) {
@@ -89,6 +95,14 @@ void Mover::make(const Move& move, std::size_t from, std::size_t size) {
       return engine::combine_built_in(call_.type, call_.op, shared, shared.data(), own.data());
     case Move::Kind::take:
       return engine::copy_to_output(shared, address, call_.output_size);
+  }
+}
+
+void Mover::add_to_checksum(engine::Address address, std::size_t size) {
+  checksum_.cover({reinterpret_cast<const std::byte*>(address), size});
+  if (const std::optional<std::uint64_t> checksum = checksum_.value()) {
+    station().checksum = *checksum;
+    station().has_checksum.store(true, std::memory_order_release);
   }
 }
 

@@ -1,6 +1,7 @@
 // Makes the moves of one station (see stage_sheet.hpp), and wakes whoever waits for them.
 #pragma once
 
+#include "base/block_checksum.hpp"
 #include "runtime/stage_sheet.hpp"
 
 namespace gridcast::runtime {
@@ -21,11 +22,15 @@ class Mover {
     Op op = Op::sum;
     std::size_t output_size = 0;
     engine::InputCopy* input_copy = nullptr;
+    std::span<const std::byte> to_checksum;
   };
+
+  // The input, if the call's digest lacks it. The call's addresses are this process's.
+  static std::span<const std::byte> to_checksum(const engine::CollectiveArgs& call);
 
   // This does not yet look at the sheet.
   Mover(const NodeReach& node, StageSheet& sheet, std::size_t place, Call call)
-      : node_(node), sheet_(sheet), place_(place), call_(call) {}
+      : node_(node), sheet_(sheet), place_(place), call_(call), checksum_(call.to_checksum) {}
 
   // Both only while the stage is known to be open. The second does a bounded amount, and needs
   // os::StandardArithmetic.
@@ -39,6 +44,7 @@ class Mover {
   std::size_t move_in();
   std::size_t move_out();
   void make(const Move& move, std::size_t from, std::size_t size);
+  void add_to_checksum(engine::Address address, std::size_t size);
   void wake_next();
   void tell_node();
 
@@ -46,6 +52,7 @@ class Mover {
   StageSheet& sheet_;
   std::size_t place_;
   Call call_;
+  base::BlockChecksum checksum_;
   std::uint64_t moves_in_ = 0;
   std::uint64_t moves_out_ = 0;
   std::uint64_t bytes_in_ = 0;

@@ -59,7 +59,8 @@ void RankLoans::open(engine::CollectiveArgs& call, client::Loan loan) {
     copy_in(call, loan, open);
   } else {
     open.loan = call.loan = ++last_loan_;
-    open.moves = {call.type, call.op, loan.output.size(), call.input_copy};
+    open.moves = {call.type, call.op, loan.output.size(), call.input_copy,
+                  Mover::to_checksum(call)};
     loans_[open.loan] = &open;
   }
 }

@@ -51,6 +51,9 @@ struct Station {
   engine::Slot slot = 0;
   bool is_the_nodes = false;
   alignas(kApart) std::atomic<std::uint64_t> bytes_in = 0;  // How far it has got along the chain.
+  // See Staging::checksum_of_input(). It is set before the move that completes it counts as done.
+  alignas(kApart) std::atomic<bool> has_checksum = false;
+  std::uint64_t checksum = 0;
   Track inward;
   Track outward;
 };

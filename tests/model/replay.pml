@@ -22,6 +22,7 @@
 // -DBUG plants one of these. Beside each are the ranks, calls and faults that show it.
 mtype = {
   keeper_does_not_wait_for_the_digest,            // 3 2 1
+  node_does_not_wait_for_its_own_digest,          // 3 2 2
   digest_is_not_compared,                         // 3 2 1
   digest_of_the_open_call_is_kept,                // 3 2 2
   open_call_goes_on_where_it_stood,               // 3 2 1
@@ -129,7 +130,8 @@ hidden byte is_possible, takers, is_declared;
 #define HAS_CALLED(rank) (next[rank] == front && input[rank])
 #define HAS_WARDS_DIGEST(rank) \
   (kept[AT(WARD(rank), front)] || planted(keeper_does_not_wait_for_the_digest))
-#define IS_PREPARED(rank) (HAS_CALLED(rank) && got[rank] && HAS_WARDS_DIGEST(rank))
+#define HAS_OWN_DIGEST(rank) (own[AT(rank, front)] || planted(node_does_not_wait_for_its_own_digest))
+#define IS_PREPARED(rank) (HAS_CALLED(rank) && got[rank] && HAS_OWN_DIGEST(rank) && HAS_WARDS_DIGEST(rank))
 #define SPARE_IS_PREPARED(spare) (!is_idle[spare] || spare_next[spare] == front && spare_got[spare])
 #define IS_SAVING(rank) (is_saving[rank])
 #define HAS_DRAFT(rank) (is_saving[rank] && has_draft[WARD(rank)])
@@ -219,7 +221,7 @@ inline replay_call(rank, value) {
 }
 
 inline issue(rank, value) {
-  input[rank] = value; own[AT(rank, next[rank])] = value;
+  input[rank] = value;
   blocks[rank] = blocks[rank] | (!IS_SHARED(next[rank])) << next[rank]
 }
 
@@ -234,8 +236,9 @@ end:
   do
   :: d_step { MAY_ISSUE(self) -> issue(self, USUAL) }
   :: d_step { MAY_ISSUE(self) && MAY_BE_ODD(self) -> has_been_odd = true; issue(self, ODD) }
+  // A digest may be made only as the input moves, so its own rank may have it as late as its keeper.
   :: d_step { phase == RUNNING && HAS_CALLED(self) && !kept[AT(self, front)] ->
-              kept[AT(self, front)] = input[self] }
+              own[AT(self, front)] = input[self]; kept[AT(self, front)] = input[self] }
   :: d_step { phase == RUNNING && ALL(HAS_CALLED) && !got[self] -> got[self] = RESULT }
   :: d_step { phase == RUNNING && input[self] && (next[self] < front || committed) ->
               if :: next[self] == front -> note_commit() :: else fi;
@@ -367,7 +370,7 @@ inline decide() {
   // A digest counts only once its call has committed. Until then it goes anew under each map.
   if
   :: front < CALLS && !planted(digest_of_the_open_call_is_kept) ->
-     for (r : 0 .. RANKS - 1) { kept[AT(r, front)] = 0 }
+     for (r : 0 .. RANKS - 1) { own[AT(r, front)] = 0; kept[AT(r, front)] = 0 }
   :: else
   fi;
   if

@@ -224,6 +224,7 @@ class Model {
     if (outcome_.saved() && world_.rank() == 0) say("saved " + std::to_string(step_));
     if (outcome_ && has("batches")) return batch_of_all_calls();
     shared_results();
+    if (has("long_sum")) plain(Collective::allreduce, 50'003, 50'003);
     if (has("message_at_" + std::to_string(step_))) pass_a_message();
     blocks();
     if (outcome_ && has("batch_on_a_row")) sum_over_row_in_a_batch();

@@ -154,6 +154,23 @@ class ADeathIsReplayed(ReplayTest):
         self.assertReplayedAndPerhapsHome(self.play("0@6.0!"), 0, 3)
 
 
+class ALongSumOfSeveralRanksANode(ReplayTest):
+    """Its digests are made as its inputs move, and a newcomer's before it calls. It is call 8."""
+    flags = *ReplayTest.flags, "--ranks-per-node", 2
+
+    def test_is_replayed(self) -> None:
+        self.assertReplayed(self.play("long_sum", "9@4.10"), {8: [3], 9: [3]})
+
+    def test_is_replayed_by_the_digests_that_a_new_keeper_got_from_their_own_ranks(self) -> None:
+        """Rank 16 keeps rank 8."""
+        output = self.play("long_sum", "only_with_the_root", "16@4.9", "8@5.3")
+        self.assertReplayed(output, {rank: [3] for rank in (8, 9, 16, 17)})
+
+    def test_is_not_replayed_with_another_input(self) -> None:
+        output = self.play("long_sum", "differs_at_4.8", "2@4.10")
+        self.assertWentBack(output, 3, "rank [23] differs in collective .* \\(allreduce\\)")
+
+
 class AMoveIsReplayed(ReplayTest):
     def test_while_copies_are_still_to_be_sent_to_the_other_machines_disk(self) -> None:
         """The first machine has most ranks, so the second's write their copies, in steps of later saves."""
