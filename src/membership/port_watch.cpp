@@ -38,8 +38,9 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
 
   const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
   const double rate = kKilo * latest_.port;
-  const bool is_peak = has_been_loaded_ && !bears_out_setting();
-  const double expected = fraction(share_) * (is_peak ? kSureShare : 1) * full_rate();
+  const double healthy = rate_to_test_against();
+  const bool is_peak = (has_been_loaded_ && !bears_out_setting()) || healthy < full_rate();
+  const double expected = fraction(share_) * (is_peak ? kSureShare : 1) * healthy;
   const std::int64_t out = router_.bytes_out();
   const std::int64_t sent = out - std::exchange(bytes_out_, out);
   const double rate_out = rate_of(sent, time);
@@ -57,17 +58,15 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
                           router_.ports() == 1 && (was_loaded || has_backlog) &&
                           std::ranges::none_of(links, shares_network);
   const IntakeTest::Beat beat{rate, expected, is_pressed, time};
-  if (!was_loaded) load_.watch(beat, rate_out, full_rate());
-  const auto result =
-      test_.on_heartbeat(beat, now,
-                         was_loaded ? load_.on_heartbeat(links, beat, rate_out, full_rate(), now)
-                                    : IntakeTest::Load());
+  if (!was_loaded) load_.watch(beat, rate_out, healthy);
+  const auto result = test_.on_heartbeat(
+      beat, now,
+      was_loaded ? load_.on_heartbeat(links, beat, rate_out, healthy, now) : IntakeTest::Load());
   if (test_.wants_padding() && !was_loaded) load_.begin(links, test_.usual_rate(), now);
   if (!result) return false;
   // That may show that no port here is any faster, and then the test asked too much.
-  const double asked = full_rate();
   note_loaded(0, result->rate);
-  if (full_rate() < kAlike * asked) test_.forget_failure();
+  if (full_rate() < kAlike * healthy) test_.forget_failure();
   const double share = result->rate / full_rate();
   if (!result->is_slow || share >= IntakeTest::kSlow * fraction(share_)) return false;
   penalty_.relapse(Timers::kMemory, now);
@@ -160,6 +159,13 @@ double PortWatch::full_rate() const {
   const double setting = router_.speed().bytes_per_second;
   if (bears_out_setting()) return setting;
   return std::max(kKilo * known_.port, has_been_loaded_ ? 1 : setting);
+}
+
+// A test's padding holds up every call for seconds. Against a guess that is too high, each healthy
+// port would be tested in its turn. See journal/decisions/measuring-links.md.
+double PortWatch::rate_to_test_against() const {
+  if (!router_.speed().is_guess || bears_out_setting()) return full_rate();
+  return std::max(kKilo * known_.port, 1.0);
 }
 
 bool PortWatch::is_slow_for_a_link(double rate) const {

@@ -6,8 +6,9 @@
 //
 // Plans go by the setting, but pacing, timeouts and warnings go by what is measured here.
 //
-// The port is put to an IntakeTest while what it sends is long in being acknowledged. A PortLoad
-// supplies the padding. An emulated port needs neither: its transmitter shows its rate.
+// The port is put to an IntakeTest while what it sends is long in being acknowledged. If nobody
+// gave a `bandwidth`, it must also fall short of those peaks. A PortLoad supplies the padding. An
+// emulated port needs neither: its transmitter shows its rate.
 //
 // Where each link has a port of its own, a port's rate is a link's. A slow one then shows as a slow
 // link, and no IntakeTest is made.
@@ -57,6 +58,7 @@ class PortWatch {
   void pace_port();
   void forget_unused_share(double rate, Time now);
   bool bears_out_setting() const;
+  double rate_to_test_against() const;
 
   fabric::Router& router_;
   const Timers& timeouts_;

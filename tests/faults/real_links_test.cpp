@@ -31,6 +31,21 @@ TEST(RealLinks, CarryTheirOwnRateWhateverTheSetting) {
   }
 }
 
+// Padding once held up the first calls for three times as long as they take.
+TEST(RealPorts, AreNotTestedForFallingShortOfAGuess) {
+  const auto time_with = [](LinkSpeed setting) {
+    const SumJob job{.speed = setting,
+                     .real_speed = LinkSpeed{.bytes_per_second = 2e6},
+                     .emulated = false,
+                     .elements = 250'000,
+                     .sums = 3};
+    LongSums run(job);
+    run.run();
+    return seconds(run.end());
+  };
+  EXPECT_LT(time_with({.is_guess = true}), 2 * time_with({.bytes_per_second = 2e6}));
+}
+
 // A train would have to wait behind the link's backlog, so the backlog itself must be timed.
 TEST(RealLinks, ThatAreSlowAreMeasuredByTheirBacklog) {
   const std::size_t digest = Calm(kRealJob).digest;

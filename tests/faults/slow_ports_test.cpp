@@ -20,6 +20,7 @@ struct SlowPortCase {
   double outward = 1;
   Duration from{};
   bool merges_wake_ups = false;
+  bool setting_is_guess = false;
 };
 
 class ASlowPort : public testing::TestWithParam<SlowPortCase> {
@@ -37,13 +38,14 @@ class ASlowPort : public testing::TestWithParam<SlowPortCase> {
 
 TEST_P(ASlowPort, IsNamedAloneAndKeepsItsLinks) {
   const SlowPortCase& job = GetParam();
-  sim::Simulation simulation({.first_map = Map(job.shape),
-                              .emulated = false,
-                              .speed = {.bytes_per_second = job.setting},
-                              .real_speed = LinkSpeed{.bytes_per_second = job.real_rate},
-                              .merges_wake_ups = job.merges_wake_ups,
-                              .patience = 2000s},
-                             run_timesteps);
+  sim::Simulation simulation(
+      {.first_map = Map(job.shape),
+       .emulated = false,
+       .speed = {.bytes_per_second = job.setting, .is_guess = job.setting_is_guess},
+       .real_speed = LinkSpeed{.bytes_per_second = job.real_rate},
+       .merges_wake_ups = job.merges_wake_ups,
+       .patience = 2000s},
+      run_timesteps);
   bool is_named = false;
   std::set<std::string> wrongs;
   simulation.observe([&](NodeId node, const Event& event) {
@@ -79,6 +81,15 @@ INSTANTIATE_TEST_SUITE_P(
          .outward = 0.1,
          .from = 61'440us,
          .merges_wake_ups = true},
+        // No port has yet been seen to be faster.
+        {.name = "from_the_start_with_no_bandwidth_given",
+         .setting = 125e6,
+         .real_rate = 12.5e6,
+         .cells = 780'000,
+         .timesteps = 1,
+         .inward = 0.1,
+         .outward = 0.1,
+         .setting_is_guess = true},
         // Its links' packets wait behind each other, which was taken for stalls.
         {.name = "outward", .outward = 0.1, .from = 1620ms},
         // The root's port is full too, but at its rate.
