@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <iterator>
 #include <map>
 #include <optional>
 #include <span>
@@ -35,10 +36,10 @@ class Encoder {
 
   template <EncodedAsNumber T>
   void put(T value) {
-    auto rest = static_cast<std::uint64_t>(value);
-    for (; rest >= 0x80; rest >>= 7U) bytes_.push_back(static_cast<std::byte>(rest | 0x80U));
-    bytes_.push_back(static_cast<std::byte>(rest));
+    write_digits(static_cast<std::uint64_t>(value), std::back_inserter(bytes_));
   }
+  // A call's counts, one for each rank. The bytes are those of any other vector.
+  void put(const std::vector<std::size_t>& values);
   void put(std::chrono::nanoseconds value) { put(value.count()); }
   void put(std::chrono::steady_clock::time_point value) { put(value.time_since_epoch()); }
   void put(const Bytes& value) { put_raw(value); }
@@ -74,6 +75,12 @@ class Encoder {
   }
 
  private:
+  template <class Output>
+  static Output write_digits(std::uint64_t rest, Output to) {
+    for (; rest >= 0x80; rest >>= 7U) *to++ = static_cast<std::byte>(rest | 0x80U);
+    *to++ = static_cast<std::byte>(rest);
+    return to;
+  }
   void put_raw(std::span<const std::byte> raw) {
     put(raw.size());
     bytes_.insert(bytes_.end(), raw.begin(), raw.end());
@@ -96,6 +103,7 @@ class Decoder {
   void get(std::chrono::steady_clock::time_point& value) {
     value = std::chrono::steady_clock::time_point(std::chrono::nanoseconds(number()));
   }
+  void get(std::vector<std::size_t>& values);
   void get(Bytes& value) {
     const auto raw = take_raw();
     value.assign(raw.begin(), raw.end());

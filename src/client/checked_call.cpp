@@ -83,9 +83,10 @@ Sizes size_blocks(const Call& call, const CommIdentity& communicator, std::size_
   if (call.counts.size() != ranks) {
     refuse(call, "{} counts were given for {} ranks", call.counts.size(), ranks);
   }
+  const std::size_t most = PTRDIFF_MAX / issue.element;
   std::size_t all = 0;
   for (const std::size_t count : call.counts) {
-    if (count > PTRDIFF_MAX / issue.element - all) refuse(call, "the counts are too large");
+    if (count > most - all) refuse(call, "the counts are too large");
     all += count;
   }
   if (std::ranges::count(call.counts, call.counts.front()) == communicator.size) {

@@ -27,6 +27,14 @@ TEST(Codec, RejectsEveryTruncationAndAnyExcess) {
   EXPECT_FALSE(decode<Sample>(bytes));
 }
 
+TEST(Codec, WritesCountsAsItDoesAnyOtherVector) {
+  std::vector<std::size_t> counts(1000, SIZE_MAX);
+  for (std::size_t at = 500; at < counts.size(); ++at) counts[at] >>= at % 64;
+  const Bytes bytes = encode(counts);
+  EXPECT_EQ(bytes, encode(std::vector<std::int64_t>(counts.begin(), counts.end())));
+  EXPECT_EQ(decode<std::vector<std::size_t>>(bytes), counts);
+}
+
 TEST(Codec, BelievesNoLengthBeyondItsInput) {
   EXPECT_FALSE(decode<std::vector<Sample>>(encode(std::uint64_t{1} << 60U)));
 }
