@@ -4,6 +4,7 @@
 //
 //   time-planning workloads/stratus-forge.toml scale=10 dead=530 forwarding=port
 //   time-planning workloads/stratus-forge.toml slow=404-405@60,137-138@5
+//   time-planning workloads/replay.toml taken-over=404
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -63,6 +64,7 @@ std::vector<Lap> plan_afresh(const workload::Workload& workload, NodeId node) {
     if (!workload.steps[number].moves_data()) continue;
     const workload::CallParams call{script, {.step = number}, {workload.ranks()}, members};
     issues.push_back(call.issue());
+    if (workload.checkpoints && workload.checkpoints->replay) issues.back().recorded.emplace();
     time([&] { return plan(issues.back()); });
   }
   time([&] {
@@ -78,7 +80,7 @@ std::vector<Lap> plan_afresh(const workload::Workload& workload, NodeId node) {
 
 void report(const workload::Workload& workload) {
   std::vector<NodeId> nodes = workload.map.live_nodes();
-  std::erase_if(nodes, [&](NodeId node) { return workload.map.holders().is_spare(node); });
+  std::erase_if(nodes, [&](NodeId node) { return !workload.map.holders().home_held_by(node); });
   std::vector<std::vector<Lap>> trials;
   const std::size_t count = std::min(kNodesInAllTrials / nodes.size(), kMostTrials);
   for (std::size_t trial = 0; trial < count; ++trial) {
@@ -95,6 +97,15 @@ void report(const workload::Workload& workload) {
   fmt::print(", median {:.2f}:", total(trials[count / 2]));
   for (const Lap& lap : trials[count / 2]) fmt::print(" {} {:.2f}", lap.name, lap.milliseconds);
   fmt::print("\n");
+}
+
+// The node is dead, and the last one of its row holds its ranks.
+void take_over(Map& map, NodeId home) {
+  const NodeId spare = map.shape().node(map.shape().row(home), map.shape().columns - 1);
+  if (!map.holders().is_spare(spare))
+    throw std::invalid_argument("taken-over needs a spare column");
+  map.set_live(home, false);
+  map.set_holders(Holders(map.holders().spares(), {{home, spare}}));
 }
 
 // Reads links with their percentages, as in "404-405@60,137-138@5".
@@ -128,8 +139,10 @@ int main(int count, char** words) try {
     overrides.scale = std::stoul(scale.mapped());
   }
   const auto slow = overrides.settings.extract("slow");
+  const auto lost = overrides.settings.extract("taken-over");
   gridcast::workload::Workload workload = gridcast::workload::read_workload(words[1], overrides);
   if (slow) gridcast::slow_down(workload.map, slow.mapped());
+  if (lost) gridcast::take_over(workload.map, gridcast::node_id(std::stoul(lost.mapped())));
   gridcast::report(workload);
 } catch (const std::exception& error) {
   fmt::print(stderr, "time-planning: {}\n", error.what());
