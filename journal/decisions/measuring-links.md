@@ -97,6 +97,36 @@ beside a train twice as fast. Simulated on 8x8, with a link at a tenth, for two 
 | **with that rule, and a limit of 30 ms** | 5.65; 5.93 | 5.75; 6.06 | 5.67; 5.91 |
 | the same for a cut | 5.52; 5.72 | 5.58; 5.82 | 5.52; 5.69 |
 
+## No `bandwidth` at all
+
+On 8x8 kernel links of 100 Mbit/s, a sum took either 2.2 s or 3 to 6.5, and the first broadcast 4. I suspected the packets, which TCP's delivery rate makes twice or four times as large as they should be.
+Each node then noted its intake, its backlog and its padding at every heartbeat. **Every slow call had a port's test in it**, and the packets were the same in fast calls.
+
+A port was tested if it had 50 ms of backlog at under 0.6 of the guessed 1 Gbit/s. A healthy port in a sum holds about that much, so each node was tested sooner or later: three of 64 in five timesteps.
+Each of them sent 10 to 30 MB of padding, and in a ring all wait for that. On a slower host more nodes reach that backlog, which would explain why the idle machine did worse than the busy one.
+
+A guess is no evidence. So without a `bandwidth`, a port must now fall short of the most that it or a neighbour has carried. Links are still held against the guess, since their trains are short.
+
+| `benchmarks/against-open-mpi 8x8 4 gridcast`, three runs each, on eight cores | before | after |
+| --- | --- | --- |
+| The first broadcast, s | 4.16, 4.15, 3.87 | 2.69, 2.72, 2.71 |
+| The twelve sums | 2.13 to 4.27, three of them over 2.9 | 2.13 to 2.30 |
+| The twelve timesteps | 4.97 to 9.07, five of them over 5.7 | **4.97 to 5.58** |
+
+The two builds did not take turns. The aim is 5.7 s, which is 0.13 of [Open MPI's 43.6](../measurements/mpi-and-threads-on-an-idle-machine.md). The first broadcast still loses 0.55 s, probably to the links' trains and to windows that go out at the guessed rate.
+
+**What it costs.** A port that is slow from the start holds everybody to its rate, so there might be no faster peak to hold it against. But its neighbours take in their first windows at full speed.
+On 4x4 kernel links, a port at a fifth was named before and after. I also simulated 4x4 at 2, 12.5 and 50 MB/s, with sums alone and with broadcasts, for three timesteps:
+
+| a port that is slow from the start | named before | after | |
+| --- | --- | --- | --- |
+| At a tenth, in, out or both; at a fiftieth | 23 of 24 | 23 of 24 | Sooner in 18, and later in 4. |
+| At 0.4 | 3 of 6 | **1 of 6** | The two jobs that no longer name it ended sooner all the same. |
+
+The six healthy jobs took 2.8 to 13.9 s before, and 2.8 to 7.4 after.
+
+Not built: one node's test could stand for all, by word of mouth. The first broadcast would still pay for it, and a slow port's own test would excuse its neighbours from theirs.
+
 ## Results
 
 On 1,024 processes at scale 10, once each, timed alternately on an idle machine. Seconds of the timestep that was struck:
