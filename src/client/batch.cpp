@@ -36,6 +36,10 @@ bool is_of(const client::Outermost& batch, const Outcome& failure) {
 Outcome end_batch(const std::shared_ptr<client::CommHandle>& handle, std::string_view refusal,
                   const Outcome* cause = nullptr) {
   if (!handle) throw std::invalid_argument("this batch has ended already");
+  if (refusal.empty()) {
+    if (auto met = handle->session->meet_to_end_batch(*handle))
+      return Access::outcome(std::move(met));
+  }
   const auto spell = [&](client::PendingCall& /*pending*/) noexcept {
     engine::CollectiveArgs end{.collective = Collective::batch, .refusal = std::string(refusal)};
     if (cause == nullptr) return end;

@@ -153,8 +153,8 @@ Request Communicator::start_out_of_turn(const Call& call) {
 
 std::optional<Outcome> try_within_node(Communicator& communicator, const Call& call) {
   const CommHandle& handle = Access::handle(communicator);
-  if (handle.deadline || client::result_under(call, *handle.session)) return std::nullopt;
-  auto met = handle.session->meet(*handle.status, call);
+  if (client::result_under(call, *handle.session)) return std::nullopt;
+  auto met = handle.session->meet(handle, call);
   return met ? std::optional(Access::outcome(std::move(met))) : std::nullopt;
 }
 

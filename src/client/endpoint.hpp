@@ -32,7 +32,7 @@ struct Loan {
 
 inline constexpr std::size_t kLongestMeeting = 128 << 10;  // A full node has room for less.
 
-// A short barrier, broadcast or built-in reduction, among exactly the ranks of this rank's node.
+// A short call among exactly the ranks of this rank's node.
 struct Meeting {
   const engine::CollectiveArgs& call;
   std::span<const std::byte> input;
@@ -40,6 +40,7 @@ struct Meeting {
   int incarnation = 0;
   Rank rank = 0;
   std::size_t ranks = 0;
+  std::uint64_t turn = 0;  // The same on all ranks. It grows with each call in the same series.
 };
 
 enum class Awaited : std::uint8_t { no_message, message_in_ring, message_by_node };
@@ -54,6 +55,8 @@ class Endpoint {
   // the node. Otherwise it has on none, and is to be posted. It waits only for a moment.
   virtual bool holds_meetings() const { return false; }
   virtual bool meet(const Meeting& /*meeting*/) { return false; }
+  // It grows with each of the node's failures and recoveries, before any call can fail for that.
+  virtual std::uint64_t count_upsets() const { return 0; }
   // Null if messages between the node's own ranks go by way of the node too.
   virtual LocalMail* local_mail() { return nullptr; }
   // A hint for receive(), which changes only how it spends its time.

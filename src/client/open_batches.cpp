@@ -95,6 +95,7 @@ void OpenBatches::claim(CommStatus& by, const CommStatus& other) {
 void OpenBatches::number(CommStatus& status, Outermost& outer, engine::CollectiveArgs& call) {
   const engine::CommunicatorId outer_id = outer.status->identity->id;
   const bool is_inner = !status.batch || status.batch->is_inner;
+  ++outer.turns[status.identity->id];
   std::string reason = is_inner ? why_not_inside(outer, status) : "";
   if (!status.batch && (call.collective == Collective::split || !call.subgroup.empty()))
     reason = "a communicator cannot be made inside a batch";
@@ -118,6 +119,28 @@ void OpenBatches::number(CommStatus& status, Outermost& outer, engine::Collectiv
     call.due_change = {};  // It is in the wrong ranks, and the refusal fails the outer batch.
   }
   call.communicator = is_inner ? call.outer_batch->id_of_calls() : outer_id;
+}
+
+bool OpenBatches::may_meet(const CommStatus& status, const Outermost& outer, bool is_end) const {
+  const std::optional<OpenBatch>& around = outer.status->batch;
+  if (!around || around->outermost.get() != &outer || around->failure) return false;
+  if (!status.batch || status.batch->is_inner)
+    return !is_end && !outer.has_lost_a_batch && why_not_inside(outer, status).empty();
+  return !is_end || (around->met_calls == around->calls && outer.inner_calls.empty() &&
+                     !outer.has_refused_a_message && open_.size() == 1);
+}
+
+engine::BatchPlace OpenBatches::note_met(CommStatus& status, Outermost& outer, bool is_end) {
+  const engine::CommunicatorId on = status.identity->id;
+  ++outer.turns[on];
+  if (!status.batch) return outer.inner_calls[on]++;
+  ++status.batch->met_calls;
+  const engine::BatchPlace place = status.batch->calls++;
+  if (is_end) {
+    open_.clear();
+    status.batch.reset();
+  }
+  return place;
 }
 
 void OpenBatches::end(CommStatus& status, engine::CollectiveArgs& call) {

@@ -25,6 +25,10 @@ class OpenBatches {
   void claim(CommStatus& by, const CommStatus& other);
   // For a call that `outer` is around. If the call may not be made there, this refuses it.
   void number(CommStatus& status, Outermost& outer, engine::CollectiveArgs& call);
+  // Whether such a call may meet. An end may only if the node has heard nothing of the batch.
+  bool may_meet(const CommStatus& status, const Outermost& outer, bool is_end) const;
+  // In place of number(), once it has met. Returns its place.
+  engine::BatchPlace note_met(CommStatus& status, Outermost& outer, bool is_end);
 
  private:
   void end(CommStatus& status, engine::CollectiveArgs& call);

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "client/meeting_rules.hpp"
 #include "client/open_batches.hpp"
 #include "engine/recovery_report.hpp"
 
@@ -80,6 +81,7 @@ bool OpenCalls::add(PendingCall& pending) {
 
 void OpenCalls::send(PendingCall& pending, engine::CollectiveArgs&& call) {
   if (!pending.outer) call.due_change.add(std::exchange(pending.status->due_change, {}));
+  if (endpoint_.holds_meetings()) prepare_meetings(pending, call, endpoint_.count_upsets());
   if (call.refusal.empty())
     endpoint_.lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies(),
                     pending.buffers.owners()});
@@ -188,6 +190,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
   if (report.error == Error::restore_needed) report.news = news_;
   if (needs_rejoin(report.error)) endings_.note(report.identity->incarnation, report.error);
 
+  if (report.error == Error::none && endpoint_.holds_meetings()) allow_meetings(pending);
   if (report.error == Error::none && !report.is_provisional()) {
     ++status.successes;
     status.members_after.clear();

@@ -19,6 +19,7 @@
 namespace gridcast::client {
 
 class RankMail;
+struct CheckedCall;
 struct PendingMessage;
 
 class Session : public std::enable_shared_from_this<Session> {
@@ -77,7 +78,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::shared_ptr<ResultView> open_result(std::uint64_t key, std::size_t size);
   std::shared_ptr<LibraryBuffer> library_buffer_under(std::span<const std::byte> bytes);
   // Settles a blocking call without the node, if it can. Otherwise it gives null and does nothing.
-  std::shared_ptr<const OutcomeData> meet(CommStatus& status, const Call& call);
+  std::shared_ptr<const OutcomeData> meet(const CommHandle& handle, const Call& call);
+  std::shared_ptr<const OutcomeData> meet_to_end_batch(const CommHandle& handle);  // Likewise.
   void issue(PendingCall& pending, engine::CollectiveArgs&& call);
   // With no timeout, it always returns a report.
   enum class Asker : bool { request, library };  // Only the first closes a request.
@@ -153,6 +155,9 @@ class Session : public std::enable_shared_from_this<Session> {
  private:
   using Lock = ProcessMutex::Lock;
 
+  bool holds_meetings_on(const CommHandle& handle) const;
+  bool is_free_to_meet(const CommStatus& status) const;
+  std::shared_ptr<const OutcomeData> meet(CommStatus& status, CheckedCall& call);
   void mark_as_step(PendingCall& pending, engine::CollectiveArgs& call);
   void set_open(PendingCall& request, bool is_open);
   bool goes_on_by(const PendingCall& pending) const;

@@ -1,20 +1,11 @@
-// The part of a session that settles short calls within a node (see Endpoint::meet()).
+// The part of a session that settles short calls within a node (see meeting_rules.hpp).
 #include "client/checked_call.hpp"
+#include "client/meeting_rules.hpp"
 #include "client/session.hpp"
+#include "engine/roles.hpp"
 
 namespace gridcast::client {
 namespace {
-
-bool could_meet(const Call& call, const CommIdentity& communicator) {
-  const bool reduces =
-      call.collective == Collective::allreduce || call.collective == Collective::reduce;
-  return communicator.holds_whole_nodes &&
-         communicator.size == static_cast<int>(communicator.homes.per_node()) &&
-         (reduces ? call.op < Op::custom
-                  : call.collective == Collective::barrier ||
-                        call.collective == Collective::broadcast) &&
-         std::max(call.input.size(), call.output.size()) <= kLongestMeeting;
-}
 
 // The usual way refuses a call that is wrong.
 std::optional<CheckedCall> check_quietly(const Call& call, const CommIdentity& communicator) try {
@@ -23,45 +14,105 @@ std::optional<CheckedCall> check_quietly(const Call& call, const CommIdentity& c
   return std::nullopt;
 }
 
+bool moves_bytes(const engine::CollectiveArgs& call) {
+  return call.count > 0 || !call.counts.empty() || engine::has_messages(call.collective);
+}
+
 }  // namespace
 
-// The buffers are read and written at once and under the lock, as a request's copies are. So it
-// does not matter whose they are, and exit() waits.
-std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call& call) try {
+// A deadline begins only once the node has the call, which a meeting puts off by up to 1 ms.
+bool Session::holds_meetings_on(const CommHandle& handle) const {
+  constexpr Duration kShortestDeadline = std::chrono::milliseconds(10);
+  return is_of_one_node(handle.identity()) && endpoint_->holds_meetings() &&
+         handle.deadline.value_or(kShortestDeadline) >= kShortestDeadline &&
+         !ProcessMutex::interrupted();
+}
+
+// While the world's calls are kept for a replay, their digests and results must leave the node.
+bool Session::is_free_to_meet(const CommStatus& status) const {
   const CommIdentity& communicator = *status.identity;
-  if (!endpoint_->holds_meetings() || !could_meet(call, communicator) ||
-      ProcessMutex::interrupted()) {
-    return nullptr;
-  }
-  std::optional<CheckedCall> checked = check_quietly(call, communicator);
-  if (!checked) return nullptr;
-  const auto outcome = std::make_shared<OutcomeData>();
-  const Lock lock(mutex_);
-  if (!calls_.empty() || hold_.news || calls_.has_unawaited() || status.change_is_due_at ||
-      buffers_.holds_any_output() || standing_.leaving || standing_.halted ||
-      !standing_.is_current(communicator) || endings_.is_over(communicator.incarnation) ||
-      numbering_.batches().around(status) || !endpoint_->may_lend_buffers()) {
-    return nullptr;
-  }
-  names_.on_call(status);
-  names_.give_up_dropped();
-  engine::CollectiveArgs& issue = checked->issue;
-  issue.communicator = communicator.id;
-  issue.sequence = status.next;
-  if (!endpoint_->meet({issue, checked->input, checked->output, communicator.incarnation,
-                        communicator.rank, static_cast<std::size_t>(communicator.size)})) {
-    return nullptr;
-  }
-  *outcome = {.identity = status.identity,
-              .collective = issue.collective,
-              .sequence = status.next++,
-              .root = issue.root,
-              .members = status.members,
-              .algorithm = checked->issue.count > 0 ? "shared-memory" : ""};
-  ++status.successes;
+  return calls_.empty() && !calls_.has_unawaited() && !buffers_.holds_any_output() &&
+         !status.change_is_due_at && !status.is_closed && !numbering_.needs_restore() &&
+         !hold_.news && hold_.step == nullptr &&
+         (&status != world_.get() || !replay_.why_spoilt().empty()) && !standing_.leaving &&
+         !standing_.halted && standing_.is_current(communicator) &&
+         !endings_.is_over(communicator.incarnation) && endpoint_->may_lend_buffers();
+}
+
+std::shared_ptr<const OutcomeData> Session::meet(const CommHandle& handle, const Call& call) try {
+  if (!holds_meetings_on(handle) || call.collective == Collective::halo) return nullptr;
+  std::optional<CheckedCall> checked = check_quietly(call, handle.identity());
+  if (!checked || checked->issue.op == Op::custom) return nullptr;
+  if (checked->issue.op != Op::exact) return meet(*handle.status, *checked);
+  // If they do not meet, the terms are added again.
+  if (call.input.size() > kLongestMeeting) return nullptr;
+  CallBuffers sums = CallBuffers::summed_exactly(call.input, call.output, /*keeps_output=*/true);
+  checked->input = sums.node_input();
+  checked->output = sums.node_output();
+  auto outcome = meet(*handle.status, *checked);
+  if (outcome) under_lock([&] { sums.settle(/*success=*/true, *endpoint_); });
   return outcome;
 } catch (const std::bad_alloc&) {
   return nullptr;
+}
+
+std::shared_ptr<const OutcomeData> Session::meet_to_end_batch(const CommHandle& handle) try {
+  if (!holds_meetings_on(handle)) return nullptr;
+  CheckedCall end{.issue = {.collective = Collective::batch}};
+  return meet(*handle.status, end);
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
+
+// The buffers are read and written at once and under the lock, as a request's copies are. So it
+// does not matter whose they are, and exit() waits. Once the ranks have met, nothing may throw.
+std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, CheckedCall& call) {
+  const CommIdentity& communicator = *status.identity;
+  engine::CollectiveArgs& issue = call.issue;
+  const bool is_end = issue.collective == Collective::batch;
+  const auto outcome = std::make_shared<OutcomeData>();
+  const Lock lock(mutex_);
+  OpenBatches& batches = numbering_.batches();
+  const std::shared_ptr<Outermost> outer = batches.around(status);
+  if (!is_free_to_meet(status) || !node_allows_meeting(status, issue, endpoint_->count_upsets()) ||
+      (outer ? !batches.may_meet(status, *outer, is_end) : is_end)) {
+    return nullptr;
+  }
+  issue.communicator = communicator.id;
+  issue.era = outer ? outer->era : status.era;
+  issue.sequence = outer ? outer->sequence : status.next;
+  const bool is_inner = outer && outer->status.get() != &status;
+  if (is_inner) {
+    issue.outer_batch = {outer->status->identity->id, outer->sequence, communicator.id};
+    outer->inner_calls.try_emplace(communicator.id);
+  }
+  if (status.batch) issue.place = status.batch->calls;
+  const auto turn = turn_of(issue.era, issue.sequence, outer ? outer->turns[communicator.id] : 0);
+  if (!turn || issue.era != numbering_.restored()) return nullptr;
+  names_.on_call(status);
+  names_.give_up_dropped();
+  if (&status != world_.get()) {
+    replay_.spoil(kMadeOtherCall);
+    go_back_if_spoilt();
+  }
+  *outcome = {.identity = status.identity,
+              .collective = issue.collective,
+              .sequence = issue.sequence,
+              .root = issue.root,
+              .members = is_inner ? members_inside(*outer, status) : status.members,
+              .algorithm = moves_bytes(issue) ? "shared-memory" : "",
+              .is_inner = is_inner};
+  if (!endpoint_->meet({issue, call.input, call.output, communicator.incarnation, communicator.rank,
+                        static_cast<std::size_t>(communicator.size), *turn})) {
+    return nullptr;
+  }
+  if (outer) {
+    outcome->place = batches.note_met(status, *outer, is_end);
+  } else {
+    ++status.next;
+  }
+  if (!outcome->is_provisional()) ++status.successes;
+  return outcome;
 }
 
 }  // namespace gridcast::client

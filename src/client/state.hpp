@@ -45,6 +45,7 @@ struct Outermost {
   engine::Era era = 0;
   Sequence sequence = 0;
   std::map<engine::CommunicatorId, Sequence> inner_calls;  // So many have been made on each.
+  std::map<engine::CommunicatorId, Sequence> turns;        // All calls, in inner batches too.
   bool has_lost_a_batch = false;                           // One inside it was abandoned.
   bool has_refused_a_message = false;
 };
@@ -56,6 +57,7 @@ struct OpenBatch {
   std::thread::id thread = std::this_thread::get_id();
   std::vector<engine::CommunicatorId> claimed;
   engine::BatchPlace calls = 0;
+  engine::BatchPlace met_calls = 0;                    // Among those.
   std::shared_ptr<const engine::Finished> failure;     // Once any of its calls has failed.
   std::shared_ptr<std::atomic<bool>> failure_is_seen;  // Likewise. By the program.
 };
@@ -76,6 +78,11 @@ struct CommStatus {
   std::optional<Sequence> change_is_due_at;
   // After each change since the last success, by its number. A later call may be given it again.
   std::map<Sequence, MemberList> members_after;
+  // Endpoint::count_upsets() as of the issue of the last call that has had a result from the node.
+  std::optional<std::uint64_t> upsets_passed;
+  // The first few names under which it has taken an exchange, each with a hash of this rank's
+  // lists.
+  std::shared_ptr<std::map<std::string, std::uint64_t>> patterns;
   bool has_lost_name = false;
   bool is_unused_since_restore = false;
   bool has_left = false;   // The node takes no more calls on it from this rank.
@@ -187,6 +194,8 @@ struct PendingCall {
   std::tuple<engine::CommunicatorId, Sequence, engine::BatchPlace> key;
   std::shared_ptr<const Outermost> outer;  // Of an inner call.
   engine::Era era = 0;
+  std::uint64_t upsets = 0;  // These two are for CommStatus, if it has a result.
+  std::optional<std::pair<std::string, std::uint64_t>> pattern;
 
   // Whose number it bears, and whose failure it shares.
   CommStatus& numbered_by() const { return outer ? *outer->status : *status; }

@@ -248,7 +248,8 @@ const Attempt* BatchRun::last() const {
 
 Failure BatchRun::failure_of_last() const {
   Failure failure = last()->failure(calls_.front());
-  if (failure.error == Error::mismatch) failure.reason = in_batch_at(place_, failure.reason);
+  if (failure.error == Error::mismatch)
+    failure.reason = in_batch_at(calls_.front().issue->place.value_or(place_), failure.reason);
   return failure;
 }
 

@@ -44,6 +44,8 @@ CommState::Caller* CommState::caller_in(Slot slot) {
 void CommState::issue(Slot slot, CollectiveArgs&& call) {
   Caller* caller = caller_in(slot);
   GRIDCAST_ASSERT(caller && !caller->has_given_up);
+  // No Met tells of inner calls.
+  if (inside_ && view_.is_alone() && call.sequence > caller->issued) note_met(slot, call.sequence);
   GRIDCAST_ASSERT(call.sequence == caller->issued);
   if (call.is_last_of_its_number()) ++caller->issued;
   if (abandons(call)) last_abandoned_ = std::max(last_abandoned_.value_or(0), call.sequence);

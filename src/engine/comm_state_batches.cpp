@@ -62,8 +62,12 @@ CommProgress CommState::evidence_at(BatchPlace place) const {
   return evidence;
 }
 
+// Ranks that meet take places of which their node does not hear. They are then the only members.
 void CommState::open_inquest(BatchPlace place) {
-  inquest_ = std::make_unique<Inquest>(context_, view_, next_, place, evidence_at(place),
+  const BatchPlace named = view_.is_alone() && batch_ && place == batch_->place()
+                               ? first_call().issue->place.value_or(place)
+                               : place;
+  inquest_ = std::make_unique<Inquest>(context_, view_, next_, named, evidence_at(place),
                                        /*has_messages=*/!inside_);
 }
 

@@ -220,7 +220,9 @@ void CommTable::keep_failure(CommunicatorId id, const Failure& failure) {
   subgroups_.note_failure(id, failure);
 }
 
+// The end of an era has moved every communicator on already.
 void CommTable::note_met(Slot slot, const Met& met) {
+  if (met.next <= first_number_of(context_.era)) return;
   if (CommState* comm = find(met.communicator)) comm->note_met(slot, met.next);
 }
 

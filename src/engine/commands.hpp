@@ -244,7 +244,8 @@ struct Blocked {
 };
 
 // The rank's calls since its last command, and below `next`, have succeeded without the node. Only
-// a communicator of one node can do that, and only while the node holds none of its calls.
+// a communicator of one node can do that, and only while the node holds none of its calls. With
+// a `next` of 0, it only shows that the rank is making calls.
 struct Met {
   CommunicatorId communicator{};
   Sequence next = 0;

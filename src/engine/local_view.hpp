@@ -23,6 +23,7 @@ struct LocalView {
   static LocalView of_listener(std::shared_ptr<RankMap> world, NodeId self);
   // If the call is heard, the same with the listeners as leaves of both trees (listening.hpp).
   LocalView& for_call(const CollectiveArgs& call);
+  bool is_alone() const { return !calls.parent && calls.children.empty(); }
   PlannedProgram program(const std::shared_ptr<const plan::Problem>& problem, Host& host);
   // That of an earlier map, with this one's routes. A batch may need the same one many times.
   PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const plan::Problem& problem,

@@ -99,8 +99,10 @@ class RankEndpoint final : public client::Endpoint {
   bool holds_meetings() const override { return meetings_.has_value(); }
   bool meet(const client::Meeting& meeting) override {
     if (meetings_.value().should_tell()) tell_of_meetings();
+    if (has_rank_timeout_) show_life();
     return meetings_.value().meet(meeting);
   }
+  std::uint64_t count_upsets() const override { return meetings_ ? meetings_->count_upsets() : 0; }
   void expect(client::Awaited what) override { awaited_.store(what, std::memory_order_relaxed); }
   client::LocalMail* local_mail() override { return rings_.get(); }
   std::optional<engine::Notice> receive(bool wait) override {
@@ -177,6 +179,15 @@ class RankEndpoint final : public client::Endpoint {
   void tell_of_meetings() noexcept {
     if (!meetings_ || !meetings_->has_news()) return;
     for (const engine::Met& met : meetings_->take_news()) node_->post(met);
+  }
+
+  // A rank that only meets has not hung.
+  void show_life() {
+    constexpr Duration kBetweenSigns = std::chrono::milliseconds(10);
+    const Time now = os::coarse_clock_now();
+    if (now - shown_life_at_ < kBetweenSigns) return;
+    shown_life_at_ = now;
+    post(engine::Met{});
   }
 
   std::optional<engine::Notice> receive_by(Time latest) {
@@ -257,6 +268,7 @@ class RankEndpoint final : public client::Endpoint {
   unsigned turns_ = 0;
   std::atomic<client::Awaited> awaited_{};
   std::optional<Meetings> meetings_;
+  Time shown_life_at_;
   std::unique_ptr<ExitHalt> exit_halt_;
 };
 

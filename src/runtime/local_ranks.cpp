@@ -34,11 +34,7 @@ LocalRanks::LocalRanks(const config::Settings& settings, os::Poller& poller,
     shared.choice = {block, new (block->bytes.data()) checkpoint::SharedChoice(settings.ranks())};
     shared.board.shared_choice = block->offset;
   }
-  // With spares or checkpoints, a fault elsewhere holds up or fails every call. A trace shows each.
-  if (settings.emulate || settings.spares.has_spares() || settings.keeps_checkpoints ||
-      settings.trace) {
-    return;
-  }
+  if (settings.emulate || settings.trace) return;  // A trace shows each call.
   const auto block = shared.heap->allocate(MeetingRoom::bytes_for(settings.ranks_per_node));
   shared.room = {block, new (block->bytes.data()) MeetingRoom{}};
   shared.room->ranks_share_cores = !shared.board.ranks_may_spin;
@@ -193,10 +189,7 @@ void LocalRanks::observe(const Event& happened) {
     has_moved_ = true;
     for (auto& [slot, rank] : ranks_) rank.send(HasMoved{});
   }
-  if (!shared_ || !shared_->room) return;
-  if (event == admitted || event == evicted || event == isolated) is_member_ = event == admitted;
-  if (event == admitted || event == installed) shared_->room->is_open = is_member_;
-  if (event == frozen || !is_member_) shared_->room->is_open = false;
+  if (shared_ && shared_->room && (event == failed || event >= frozen)) ++shared_->room->upsets;
 }
 
 bool LocalRanks::is_silent(Slot slot) const {

@@ -143,7 +143,6 @@ class LocalRanks final : public ThreadedMemory {
   std::vector<Order> orders_;
   bool lacks_descriptors_ = false;
   bool may_have_silent_ranks_ = false;
-  bool is_member_ = false;
   bool has_moved_ = false;
   bool has_first_rank_ = true;  // In this process.
   Time next_look_;

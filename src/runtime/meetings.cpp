@@ -1,11 +1,14 @@
 #include "runtime/meetings.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/working_set.hpp"
 #include "engine/local_view.hpp"
+#include "engine/roles.hpp"
 #include "os/library_thread.hpp"
 #include "os/touched_buffers.hpp"
+#include "runtime/meeting_messages.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -14,7 +17,7 @@ using Place = MeetingRoom::Place;
 using Side = MeetingRoom::Side;
 
 // A mark only grows. The next one up says `refused`, and so does any later call's.
-std::uint64_t arrived_at(Sequence call) { return 2 * (call + 1); }
+std::uint64_t arrived_at(std::uint64_t turn) { return 2 * (turn + 1); }
 
 void decide(Place& place, std::uint64_t arrived, std::uint64_t mark) {
   std::uint64_t before = place.mark.load(std::memory_order_relaxed);
@@ -23,11 +26,11 @@ void decide(Place& place, std::uint64_t arrived, std::uint64_t mark) {
 }
 
 // Some rank may never come, as one that makes requests does not, and each try then costs it a wait.
-// All ranks count the same failures, and so choose the same calls.
-bool is_worth_trying(int failures, Sequence call) {
+// All ranks choose the same calls for that.
+bool is_worth_trying(int failures, std::uint64_t turn) {
   constexpr int kFewFailures = 8;
-  constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  return failures < kFewFailures || call * kGoldenRatio >> 60U == 0;
+  constexpr std::uint64_t kOneIn = 16;
+  return failures < kFewFailures || base::checksum_of_numbers(turn) % kOneIn == 0;
 }
 
 // All marks are read each time, so that their lines travel at once.
@@ -42,16 +45,17 @@ bool is_decided(const Side& side, std::uint64_t arrived) {
 }
 
 // One system call wakes them all, where the node would need one for each rank.
-void sleep_until_decided(const Side& side, std::uint64_t arrived, os::Bell& bell) {
+bool sleep_until_decided(const Side& side, std::uint64_t arrived, os::Bell& bell) {
   constexpr Duration kPatience = std::chrono::milliseconds(1);
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (is_decided(side, arrived)) return bell.ring();
+  if (is_decided(side, arrived)) return bell.ring(), true;
   for (const Time latest = os::clock_now() + kPatience; os::clock_now() < latest;) {
     const std::uint32_t ticket = bell.arm();
-    if (is_decided(side, arrived)) return;
+    if (is_decided(side, arrived)) return true;
     bell.sleep(ticket, latest);
-    if (is_decided(side, arrived)) return;
+    if (is_decided(side, arrived)) return true;
   }
+  return false;
 }
 
 // It refuses those that have not.
@@ -74,7 +78,7 @@ void combine(const Side& side, const engine::CollectiveArgs& call, std::size_t o
 }
 
 void combine_by_slices(const client::Meeting& meeting, const Side& side, os::Spinner& spinner) {
-  const std::uint64_t arrived = arrived_at(meeting.call.sequence);
+  const std::uint64_t arrived = arrived_at(meeting.turn);
   const std::size_t whole = meeting.input.size();
   const std::size_t step = Side::slice_of(whole, side.ranks());
   const std::size_t slices = (whole + step - 1) / step;
@@ -104,19 +108,53 @@ void combine_by_slices(const client::Meeting& meeting, const Side& side, os::Spi
   }
 }
 
+// Where a rank's block begins in the whole vector, in bytes.
+std::size_t start_of_block(const engine::CollectiveArgs& call, std::size_t rank) {
+  if (call.counts.empty()) return rank * call.count * call.element;
+  const auto before = std::span(call.counts).first(rank);
+  return std::reduce(before.begin(), before.end()) * call.element;
+}
+
+// Of any rank, but for those whose ranks list their own messages.
+std::size_t longest_input_of(const engine::CollectiveArgs& call, std::size_t ranks) {
+  const bool gives_all_blocks = call.collective == Collective::alltoall ||
+                                call.collective == Collective::scatter ||
+                                call.collective == Collective::reduce_scatter;
+  if (gives_all_blocks) return start_of_block(call, ranks);
+  return (call.counts.empty() ? call.count : std::ranges::max(call.counts)) * call.element;
+}
+
+void collect_blocks(const client::Meeting& meeting, const Side& side) {
+  const engine::CollectiveArgs& call = meeting.call;
+  const std::size_t from =
+      call.collective == Collective::alltoall ? start_of_block(call, meeting.rank) : 0;
+  std::byte* to = meeting.output.data();
+  for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
+    const std::size_t size = (call.counts.empty() ? call.count : call.counts[rank]) * call.element;
+    fabric::copy_bytes({side.input(rank).bytes() + from, size}, to);
+    to += size;
+  }
+}
+
 void work_out(const client::Meeting& meeting, const Side& side, os::Spinner* spinner) {
+  using enum Collective;
   constexpr std::size_t kMostToReadAlone = 8 << 10;  // About the cost of a second wait.
   const engine::CollectiveArgs& call = meeting.call;
-  if (call.count == 0) return;
-  if (call.collective == Collective::broadcast) {
-    fabric::copy_bytes({side.input(call.root).bytes(), meeting.output.size()},
+  if (meeting.output.empty() && call.collective != reduce) return;
+  if (engine::has_messages(call.collective)) return take_messages(meeting, side);
+  const std::size_t own =
+      engine::has_blocks(call.collective) ? start_of_block(call, meeting.rank) : 0;
+  if (call.collective == broadcast || call.collective == scatter) {
+    fabric::copy_bytes({side.input(call.root).bytes() + own, meeting.output.size()},
                        meeting.output.data());
     return;
   }
+  if (!engine::reduces(call.collective)) return collect_blocks(meeting, side);
   const os::StandardArithmetic arithmetic;
-  if (spinner != nullptr && meeting.input.size() * (side.ranks() - 2) > kMostToReadAlone)
+  if (spinner != nullptr && call.collective != reduce_scatter &&
+      meeting.input.size() * (side.ranks() - 2) > kMostToReadAlone)
     return combine_by_slices(meeting, side, *spinner);
-  combine(side, call, 0, meeting.output);
+  combine(side, call, own, meeting.output);
 }
 
 }  // namespace
@@ -125,11 +163,14 @@ std::size_t MeetingRoom::bytes_for(engine::Slot ranks) {
   return sizeof(MeetingRoom) + kTables * 2 * Side::bytes_for(ranks);
 }
 
-// A new incarnation may use old numbers again, so it has a table of its own.
+// A new incarnation may use old numbers again, and inner calls bear those of their batch. So each
+// has a table of its own.
 std::optional<std::size_t> Meetings::table_for(const client::Meeting& meeting) {
-  const std::uint64_t user = (static_cast<std::uint64_t>(meeting.call.communicator) << 8U ^
-                              static_cast<std::uint64_t>(meeting.incarnation) << 1U) |
-                             1U;
+  const engine::CollectiveArgs& call = meeting.call;
+  const engine::CommunicatorId numbers =
+      call.outer_batch ? call.outer_batch->outer : call.communicator;
+  const std::uint64_t user =
+      base::checksum_of_numbers(call.communicator, numbers, meeting.incarnation) | 1U;
   for (std::size_t table = 0; table < MeetingRoom::kTables; ++table) {
     std::uint64_t found = room_->users[table];
     if (found == 0 && room_->users[table].compare_exchange_strong(found, user)) found = user;
@@ -141,34 +182,39 @@ std::optional<std::size_t> Meetings::table_for(const client::Meeting& meeting) {
 bool Meetings::meet(const client::Meeting& meeting) noexcept {
   const engine::CollectiveArgs& call = meeting.call;
   constexpr std::size_t kMostOnSharedCores = 64 << 10;  // Of all ranks, since each reads all.
-  const std::size_t bytes = call.count * call.element;
   const bool sleeps = room_->ranks_share_cores;
-  if (bytes > Side::longest_input(meeting.ranks) ||
-      (sleeps && bytes * meeting.ranks > kMostOnSharedCores))
-    return false;
+  const std::size_t most = std::min(Side::longest_input(meeting.ranks),
+                                    sleeps ? kMostOnSharedCores / meeting.ranks : SIZE_MAX);
+  if (longest_input_of(call, meeting.ranks) > most) return false;
   const std::optional<std::size_t> number = table_for(meeting);
-  if (!number || !room_->is_open) return false;
+  if (!number) return false;
   Table& table = tables_[*number];
+  os::Bell& bell = room_->bells[*number];
   const Side side(*room_, 2 * *number + (table.second_side ? 1 : 0), meeting.ranks);
-  const std::uint64_t arrived = arrived_at(call.sequence);
+  const std::uint64_t arrived = arrived_at(meeting.turn);
   Place& own = side.input(meeting.rank);
-  if (!is_worth_trying(table.failures, call.sequence)) {
+  const bool has_messages = engine::has_messages(call.collective);
+  if (!is_worth_trying(table.failures, meeting.turn) ||
+      (has_messages && !messages_fit(meeting, most))) {
     decide(own, arrived, arrived + 1);
+    if (sleeps) bell.ring();
     return false;
   }
   const std::uint64_t fingerprint = engine::fingerprint(call);
   own.fingerprint = fingerprint;
   const os::TouchedBuffers touched(meeting.input, meeting.output);
-  fabric::copy_bytes(meeting.input, own.bytes());
-  decide(own, arrived, arrived);
-  if (sleeps) {
-    sleep_until_decided(side, arrived, room_->bells[*number]);
+  if (has_messages) {
+    show_messages(meeting, own);
   } else {
-    spinner_.spin(kNever, [&] { return is_decided(side, arrived); });
+    fabric::copy_bytes(meeting.input, own.bytes());
   }
+  decide(own, arrived, arrived);
+  const bool was_decided = sleeps
+                               ? sleep_until_decided(side, arrived, bell)
+                               : spinner_.spin(kNever, [&] { return is_decided(side, arrived); });
   if (!have_all_arrived(side, arrived)) {
-    if (sleeps) room_->bells[*number].ring();
-    table.failures += table.failures < INT_MAX ? 1 : 0;
+    if (sleeps) bell.ring();
+    if (!was_decided && table.failures < INT_MAX) ++table.failures;
     return false;
   }
   table.failures = 0;
@@ -176,9 +222,12 @@ bool Meetings::meet(const client::Meeting& meeting) noexcept {
   for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
     if (side.input(rank).fingerprint != fingerprint) return false;
   }
+  if (has_messages && !messages_pair_off(side)) return false;
   work_out(meeting, side, sleeps ? nullptr : &spinner_);
-  table.news = {call.communicator, call.sequence + 1};
-  ++untold_;
+  if (!call.outer_batch && call.is_last_of_its_number()) {
+    table.news = {call.communicator, call.sequence + 1};
+    ++untold_;
+  }
   return true;
 }
 

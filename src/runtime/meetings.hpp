@@ -1,12 +1,12 @@
 // A communicator of exactly one node's ranks settles its short blocking calls in a meeting: each
 // rank puts its input into shared memory, reads all the others', and works the result out for
 // itself. The node, which would take ten times as long, only hears later how many have succeeded
-// (engine::Met).
+// (engine::Met). Of a batch's calls it hears nothing, and it counts places without them.
 //
 // Each rank has a place, whose mark is written once for each call, by a compare-and-swap:
 //
 //   arrived   by the rank, after its input and its call's fingerprint
-//   refused   by any other rank, that will wait for it no longer
+//   refused   by any other rank, that will wait for it no longer, or by itself
 //
 // The meeting holds if all marks say `arrived`. Otherwise, or if the fingerprints differ, every
 // rank gives the call to the node as usual. So deadlines, mismatches and all other failures are the
@@ -46,9 +46,8 @@ struct MeetingRoom {
 
   static std::size_t bytes_for(engine::Slot ranks);  // With the tables, which follow it.
 
-  // The node is a member, and no recovery is under way.
-  alignas(kApart) std::atomic<bool> is_open;
-  std::array<std::atomic<std::uint64_t>, kTables> users;  // 0, or a communicator, for good.
+  alignas(kApart) std::atomic<std::uint64_t> upsets;      // See client/meeting_rules.hpp.
+  std::array<std::atomic<std::uint64_t>, kTables> users;  // 0, or a series of calls, for good.
   bool ranks_share_cores;
   alignas(kApart) std::array<os::Bell, kTables> bells;  // Only for such ranks.
 };
@@ -105,6 +104,7 @@ class Meetings {
   // See client::Endpoint. A signal handler that throws out of it ends the rank, which could
   // otherwise miss a call that the others count.
   bool meet(const client::Meeting& meeting) noexcept;
+  std::uint64_t count_upsets() const { return room_->upsets; }
   // What the node must be told before any other command.
   bool has_news() const { return untold_ > 0; }
   std::vector<engine::Met> take_news();

@@ -38,6 +38,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model rounds 2)
   add_test(NAME model.AMeetingHoldsForAllOfANodesRanksOrForNone
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model meetings 3)
+  add_test(NAME model.RanksDoNotMeetOnceTheirNodeFailsTheirCalls
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model meetings 2)
   add_test(NAME model.TwoAttemptsNeverUndoEachOtherAsTheirDisksChange
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model disks 2 2 1)
   add_test(NAME model.NoResumeThatAStopHadHeardOfBeginsTheNextAttempt

@@ -1,9 +1,14 @@
 /* A node's ranks settle short calls among themselves, after src/runtime/meetings.cpp.
  *
  * Three ranks make -DCALLS calls. A rank may find any call unfit for a meeting, and may lose patience at
- * any moment. A call that goes to the node may fail there without waiting for anybody, so the rank
- * simply goes on. The assertions: a call is settled here on all ranks or on none, and with the
- * inputs and slices of that very call. */
+ * any moment. One that refuses itself only saves another the trouble. A call that goes to the node may
+ * fail there without waiting for anybody, so the rank simply goes on.
+ *
+ * The assertions: a call is settled here on all ranks or on none, and with the
+ * inputs and slices of that very call.
+ *
+ * The node may be upset at any moment, as by the end of an era, and then fails every call. No call
+ * that a rank begins after that may be settled here. */
 
 #define RANKS 3
 #define PLACE(side, rank) ((side) * RANKS + (rank))
@@ -14,6 +19,7 @@ byte mark[2 * RANKS];
 byte input[2 * RANKS];
 byte slice[2], slice_mark[2];  /* Of rank 0 alone, by side. */
 bit met[CALLS + 1], went_to_node[CALLS + 1];
+bit upsets;
 
 /* One compare-and-swap: a place's mark for a call is written once. */
 inline decide(place, how) {
@@ -22,11 +28,12 @@ inline decide(place, how) {
 
 active [RANKS] proctype rank() {
   byte call, other;
-  bit side;
+  bit side, read, proved;
   for (call : 1 .. CALLS) {
+    read = upsets;
     if
     :: goto to_node
-    :: input[PLACE(side, _pid)] = call
+    :: read == proved -> input[PLACE(side, _pid)] = call
     fi;
     decide(PLACE(side, _pid), ARRIVED(call));
     for (other : 0 .. RANKS - 1) {
@@ -40,11 +47,15 @@ active [RANKS] proctype rank() {
     :: else
     fi;
     side = 1 - side;
-    atomic { met[call] = 1; assert(!went_to_node[call]) }
+    atomic { met[call] = 1; assert(!went_to_node[call] && !read) }
     goto next;
 to_node:
-    atomic { went_to_node[call] = 1; assert(!met[call]) }
+    atomic { went_to_node[call] = 1; assert(!met[call]); proved = (upsets -> proved : read) }
 next:
     other = 0
   }
 }
+
+#if CALLS <= 2  /* With more it takes minutes. */
+active proctype node() { upsets = 1 }
+#endif

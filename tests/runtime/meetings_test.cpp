@@ -16,7 +16,6 @@ constexpr int kRanks = 3;
 std::shared_ptr<MeetingRoom> open_room() {
   const auto block = std::make_shared<SharedHeap>()->allocate(MeetingRoom::bytes_for(kRanks));
   std::shared_ptr<MeetingRoom> room(block, new (block->bytes.data()) MeetingRoom{});
-  room->is_open = true;
   return room;
 }
 
@@ -30,7 +29,7 @@ std::optional<std::uint64_t> sum(Meetings& meetings, Rank rank, Sequence number,
                                     .count = 1};
   std::array<std::uint64_t, 1> value = {number << rank};
   const std::span bytes = std::as_writable_bytes(std::span(value));
-  const bool held = meetings.meet({call, bytes, bytes, incarnation, rank, kRanks});
+  const bool held = meetings.meet({call, bytes, bytes, incarnation, rank, kRanks, number});
   return held ? std::optional(value[0]) : std::nullopt;
 }
 
@@ -44,7 +43,7 @@ TEST(Meetings, ARankThatComesAfterTheOthersHaveGivenUpIsRefused) {
 }
 
 // The others' marks stand for ranks that were stopped just after they had arrived.
-TEST(Meetings, HoldsOnceAllHaveArrivedButNotInAClosedRoomOrAnotherIncarnation) {
+TEST(Meetings, HoldsOnceAllHaveArrivedButNotInAnotherIncarnation) {
   const auto room = open_room();
   Meetings meetings(room);
   ASSERT_FALSE(sum(meetings, 0, 0));
@@ -59,9 +58,6 @@ TEST(Meetings, HoldsOnceAllHaveArrivedButNotInAClosedRoomOrAnotherIncarnation) {
   };
   arrive(1);
   EXPECT_FALSE(sum(meetings, 0, 1, /*incarnation=*/1));
-  room->is_open = false;
-  EXPECT_FALSE(sum(meetings, 0, 1));
-  room->is_open = true;
   EXPECT_EQ(sum(meetings, 0, 1), 21);
   EXPECT_EQ(meetings.take_news().at(0).next, 2);
 }

@@ -1,0 +1,63 @@
+#include "client/meeting_rules.hpp"
+
+#include "engine/known_patterns.hpp"
+
+namespace gridcast::client {
+namespace {
+
+std::uint64_t hash_of_lists(const engine::CollectiveArgs& call) {
+  std::uint64_t hash = call.sends.size();
+  for (const engine::Messages* list : {&call.sends, &call.receives}) {
+    for (const auto& [peer, count] : *list) hash = base::checksum_of_numbers(hash, peer, count);
+  }
+  return hash;
+}
+
+bool is_named_exchange(const engine::CollectiveArgs& call) {
+  return call.collective == Collective::exchange && !call.name.empty();
+}
+
+}  // namespace
+
+bool is_of_one_node(const CommIdentity& communicator) {
+  return communicator.holds_whole_nodes &&
+         communicator.size == static_cast<int>(communicator.homes.per_node());
+}
+
+void prepare_meetings(PendingCall& pending, const engine::CollectiveArgs& call,
+                      std::uint64_t upsets) {
+  pending.upsets = upsets;
+  if (is_named_exchange(call) && is_of_one_node(*pending.status->identity))
+    pending.pattern = {call.name, hash_of_lists(call)};
+}
+
+void allow_meetings(PendingCall& pending) {
+  CommStatus& status = *pending.status;
+  status.upsets_passed = pending.upsets;
+  if (!pending.pattern) return;
+  auto& [name, lists] = *pending.pattern;
+  if (!status.patterns) status.patterns = std::make_shared<std::map<std::string, std::uint64_t>>();
+  // With more, the node forgets some, and only it knows which.
+  if (status.patterns->size() <= engine::KnownPatterns::kMost) (*status.patterns)[name] = lists;
+}
+
+bool node_allows_meeting(const CommStatus& status, const engine::CollectiveArgs& call,
+                         std::uint64_t upsets) {
+  if (status.upsets_passed != upsets) return false;
+  if (!is_named_exchange(call)) return true;
+  if (!status.patterns || status.patterns->size() > engine::KnownPatterns::kMost) return false;
+  const auto known = status.patterns->find(call.name);
+  return known != status.patterns->end() && known->second == hash_of_lists(call);
+}
+
+std::optional<std::uint64_t> turn_of(engine::Era era, Sequence sequence, Sequence calls_before) {
+  constexpr unsigned kEraBits = 10;
+  constexpr unsigned kNumberBits = 36;
+  constexpr unsigned kPlaceBits = 16;
+  const Sequence number = sequence - engine::first_number_of(era);
+  if (era >> kEraBits != 0 || number >> kNumberBits != 0 || calls_before >> kPlaceBits != 0)
+    return std::nullopt;
+  return (std::uint64_t{era} << kNumberBits | number) << kPlaceBits | calls_before;
+}
+
+}  // namespace gridcast::client

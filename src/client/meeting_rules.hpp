@@ -1,0 +1,24 @@
+// Which calls a node's ranks may settle without the node (runtime/meetings.hpp).
+//
+// The node alone knows what a failure or a recovery means for a communicator: its batch may have
+// failed, its era may be over, or the job may lack a holder. So after each such *upset*, ranks meet
+// only once the node has given them a result on that communicator again. Likewise an exchange meets
+// under a name only with the lists that the node has taken for it.
+#pragma once
+
+#include "client/state.hpp"
+
+namespace gridcast::client {
+
+bool is_of_one_node(const CommIdentity& communicator);
+// For a call that goes to the node, and for its success there.
+void prepare_meetings(PendingCall& pending, const engine::CollectiveArgs& call,
+                      std::uint64_t upsets);
+void allow_meetings(PendingCall& pending);
+bool node_allows_meeting(const CommStatus& status, const engine::CollectiveArgs& call,
+                         std::uint64_t upsets);
+
+// For Meeting::turn. `calls_before` are those of its batch. Nothing if the numbers are too high.
+std::optional<std::uint64_t> turn_of(engine::Era era, Sequence sequence, Sequence calls_before);
+
+}  // namespace gridcast::client
