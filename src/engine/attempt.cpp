@@ -85,7 +85,6 @@ void Attempt::open_transfer(const CollectiveArgs& call, Buffers buffers) {
   NodeContext& context = waves_.context;
   const plan::Problem& problem = buffers.problem();
   if (problem.bytes == 0) return;
-  if (ends_at_root(call.collective)) commit_.await_result_on(view_.rank_map->node_of(call.root));
   waves_.take_shortcuts = is_long(problem, context.router);
   Transfer& transfer =
       transfer_.emplace(context, view_, waves_.label, call, std::move(buffers), resumption_);

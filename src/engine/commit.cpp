@@ -49,12 +49,6 @@ void Commit::use_rounds_if_any(const CollectiveArgs& call) {
   turns_to_tree_at_ = waves_.context.now + kPatienceWithRounds;
 }
 
-void Commit::await_result_on(NodeId root) {
-  awaits_root_ = true;
-  is_result_root_ = root == waves_.view.self;
-  swaps_trees_ = waves_.view.rank_map->trees.is_nearer_commit_root(root);
-}
-
 void Commit::on_planned(PlanHashes hashes) {
   plan_hash_ += hashes.common;
   channels_hash_ ^= hashes.channels & ~kDiffer;
@@ -77,10 +71,6 @@ void Commit::on_packet(const fabric::Packet& packet) {
       return rounds_of_calls_.on_counted(waves_, packet.source, packet.label.amount);
     case Opcode::prepared_in_round:
       return rounds_of_prepared_.on_heard(waves_, packet.source);
-    case Opcode::root_holds:
-      return on_root_holds();
-    case Opcode::result_is_held:
-      return on_result_is_held(packet.source);
     case Opcode::matched:
       return on_matched(packet.label.tag);
     case Opcode::prepared:
@@ -144,12 +134,11 @@ void Commit::advance_call() {
 void Commit::on_delivered() {
   delivered_ = true;
   waves_.announce(EventKind::delivered);
-  if (is_result_root_) on_root_holds();
 }
 
 void Commit::advance_outcome() {
   if (!matched_ && knows_that_all_agree()) on_matched(waves_.context.generation);
-  if (!prepared_ && matched_ && delivered_ && !awaits_root_ && !needs_register_) {
+  if (!prepared_ && matched_ && delivered_ && !needs_register_) {
     prepared_ = true;
     waves_.announce(EventKind::prepared);
   }
@@ -157,22 +146,11 @@ void Commit::advance_outcome() {
     if (prepared_ && rounds_of_prepared_.advance(waves_)) on_committed();
     return;
   }
-  const plan::Branch& tree = tree_for_commit();
+  const plan::Branch& tree = waves_.view.commits;
   if (!said_prepared_ && prepared_ && children_prepared_ == tree.children.size()) {
     said_prepared_ = true;
     if (!waves_.send_up(tree, Opcode::prepared, 0, room_for_record_)) on_committed();
   }
-}
-
-void Commit::on_root_holds() {
-  if (uses_rounds_ || !waves_.send_up(tree_for_result(), Opcode::root_holds))
-    on_result_is_held(waves_.view.self);
-}
-
-void Commit::on_result_is_held(NodeId source) {
-  if (!std::exchange(awaits_root_, false)) return;
-  if (uses_rounds_) return Rounds::pass_on(waves_, Opcode::result_is_held, source);
-  waves_.send_down(tree_for_result(), Opcode::result_is_held);
 }
 
 void Commit::on_matched(std::uint32_t generation) {
@@ -188,7 +166,7 @@ void Commit::on_committed() {
   if (std::exchange(committed_, true)) return;
   waves_.announce(EventKind::committed);
   listener_.on_committed();
-  if (!uses_rounds_) waves_.send_down(tree_for_commit(), Opcode::committed);
+  if (!uses_rounds_) waves_.send_down(waves_.view.commits, Opcode::committed);
 }
 
 }  // namespace gridcast::engine

@@ -8,24 +8,21 @@
 //   prepared    up the commit tree, from nodes that are matched and hold their output
 //   committed   back down
 //
-// Some calls add more:
+// One kind of call adds another:
 //
-//   root_holds, result_is_held   In a gather or a reduce, up the call tree and back down. If the
-//               root is nearer to the top of the commit tree, the two trees swap this part and the
-//               last two waves, which saves up to one crossing.
 //   counted     Ahead of `called`, in a save that a message may cross. If the counts do not cancel
 //               out, the calls count as differing.
 //
 // A few nodes that are all close together use two Rounds instead (rounds.hpp): one of calls, after
 // which each knows that they match, and one of being prepared. A call that has not matched within
 // 20 ms, or is seen to differ, goes up the call tree as well. That is where a mismatch is found,
-// since the call of another member may be of a kind that has no rounds. `result_is_held` spreads
-// from the root itself.
+// since the call of another member may be of a kind that has no rounds.
 //
 // Invariants:
 //
 // 1. A node is prepared only if all members made the same call and the same plan, and it holds its
-//    whole output. In a gather or a reduce, it must also know that the root holds the result.
+//    whole output. In a gather or a reduce, only the root has any. If a recovery finds the root
+//    dead and all others prepared, the call succeeds, as if the root had died a moment after it.
 // 2. A node commits only if every member is prepared. So a recovery that finds a survivor
 //    unprepared knows that nobody has returned a success (see recovery_report.hpp).
 // 3. A commit never fails a call. The call root only finds that calls differ, and an inquest then
@@ -58,8 +55,7 @@ class Commit {
 
   // Before any packet and any advance. Whether it does follows from the call and the map alone.
   void use_rounds_if_any(const CollectiveArgs& call);
-  // These two come before any packet and any advance, if the call moves data. Hashes add up.
-  void await_result_on(NodeId root);
+  // This comes before any packet and any advance, if the call moves data. Hashes add up.
   void on_planned(PlanHashes hashes);
   // A listener's `prepared` tells its parent how much it can keep, so that a save comes in time.
   void tell_room_for_record(std::size_t bytes);
@@ -97,12 +93,6 @@ class Commit {
 
  private:
   const plan::Branch& call_tree() const { return waves_.view.calls; }
-  const plan::Branch& tree_for_result() const {
-    return swaps_trees_ ? waves_.view.commits : call_tree();
-  }
-  const plan::Branch& tree_for_commit() const {
-    return swaps_trees_ ? call_tree() : waves_.view.commits;
-  }
   bool all_called() const { return children_called_ == call_tree().children.size(); }
   bool knows_that_all_agree() const {
     return uses_rounds_ ? rounds_agree_ : waves_.at_call_root() && all_called() && !differ_;
@@ -112,8 +102,6 @@ class Commit {
   void advance_outcome();
   void on_called(const fabric::Packet& packet);
   void on_plans_differ(std::string_view who);
-  void on_root_holds();
-  void on_result_is_held(NodeId source);
   void on_matched(std::uint32_t generation);
   void on_committed();
 
@@ -140,9 +128,6 @@ class Commit {
   bool needs_register_;
   bool differ_;
   bool plans_differ_ = false;
-  bool is_result_root_ = false;
-  bool awaits_root_ = false;
-  bool swaps_trees_ = false;
 
   bool said_called_ = false;
   bool matched_ = false;

@@ -58,8 +58,6 @@ class Listening::Hearing final : Commit::Listener {
     Commit::Listener& self = *this;
     Commit& commit = commit_.emplace(waves_, self, std::span(&call, 1));
     commit.on_planned({.common = earlier_plans});
-    if (ends_at_root(open.call.collective))
-      commit.await_result_on(rank_map.node_of(open.call.root));
     transfer_.emplace(
         waves_.context, view_, waves_.label, open.call,
         open.call.deliveries.empty()

@@ -20,14 +20,12 @@ enum class Opcode : std::uint32_t {
   // Up the call tree.
   called,  // `amount` is 1 if any calls in the subtree differ. `tag` is a hash of the sender's
            // plan.
-  root_holds,
   links_cleared,
   // Down the call tree.
   clear_links,
   go,       // `tag` is 1 if the routes that would borrow links are to be relayed.
   matched,  // `tag` is the call root's generation.
-  result_is_held,
-  // Up the commit tree, and down it. A gather or a reduce may swap the trees (see commit.hpp).
+  // Up the commit tree, and down it.
   prepared,
   committed,
   // One step each way along the call tree, to nodes that have made no call too: the sender waits

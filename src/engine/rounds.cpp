@@ -34,15 +34,6 @@ std::uint32_t Rounds::sum_of_counts(std::size_t rounds) const {
   return std::accumulate(counts_.begin(), counts_.begin() + rounds, own_count_);
 }
 
-void Rounds::pass_on(const Waves& waves, Opcode opcode, NodeId source) {
-  const std::optional<std::size_t> heard_in = round_of(waves, source);
-  for (const auto& group :
-       std::span(waves.view.rounds.value()).subspan(heard_in ? *heard_in + 1 : 0)) {
-    for (const plan::Partner& partner : group)
-      waves.send(Route(partner.link), labelled(waves.label, opcode, 0, 0));
-  }
-}
-
 std::optional<std::uint32_t> Rounds::advance(const Waves& waves, std::uint32_t tag,
                                              std::uint32_t hash, std::uint32_t flags) {
   for (std::size_t round = 0; const plan::Partners& group : waves.view.rounds.value()) {

@@ -32,9 +32,6 @@ class Rounds {
   std::optional<std::uint32_t> advance(const Waves& waves, std::uint32_t tag = 0,
                                        std::uint32_t hash = 0, std::uint32_t flags = 0);
 
-  // For word from one member to all: each passes it on in the rounds after that of its source.
-  static void pass_on(const Waves& waves, Opcode opcode, NodeId source);
-
  private:
   static constexpr std::size_t kMost = 4;
 

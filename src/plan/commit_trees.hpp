@@ -54,9 +54,6 @@ class CommitTrees {
   // Nothing, for all members alike, unless they fill a rectangle with all its links, whose sides
   // are of 2 at most, or rings of 3 or 4.
   std::optional<std::vector<Partners>> rounds(NodeId member) const;
-  bool is_nearer_commit_root(NodeId member) const {
-    return commits_.paths().distance(member) < calls_.paths().distance(member);
-  }
 
  private:
   // Shortest paths, with the nodes that are not members skipped.

@@ -145,13 +145,12 @@ void add_links_of_others(const Map& map, const Demand& demand, Load& load) {
 }
 
 // The commit is a wave in and a wave out, each about as long as the way from the middle member to
-// the farthest. Where only a root has the result, a third wave first tells the others so.
-double hops_of_commit(const CommTopology& topology, Collective collective) {
+// the farthest.
+double hops_of_commit(const CommTopology& topology) {
   const Shape& shape = topology.map.shape();
   const std::size_t radius =
       std::min<std::size_t>(shape.rows / 2 + shape.columns / 2, topology.members.size() / 2);
-  const bool ends_at_root = collective == Collective::reduce || collective == Collective::gather;
-  return (ends_at_root ? 3 : 2) * static_cast<double>(radius);
+  return 2 * static_cast<double>(radius);
 }
 
 // Where the rate is only a guess, the plan is written in packets that suit a fast link, and each
@@ -320,7 +319,7 @@ Prediction predict(const Cost& cost, const CommTopology& topology, const Problem
   Prediction time{.packet_bytes = packet_bytes,
                   .fullest = routed.fullest,
                   .depth = std::max(cost.depth + routed.relays - 1, 0.0),
-                  .hops = cost.hops + routed.detour + hops_of_commit(topology, problem.collective)};
+                  .hops = cost.hops + routed.detour + hops_of_commit(topology)};
   const double with_headers = (packet + kHeaderBytes) / packet;
   const auto [waiting, cause] = std::max<std::pair<double, std::string_view>>(
       {{cost.port_bytes / rate * with_headers, "the bytes that ports carry one after another"},
