@@ -100,6 +100,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 ### Transport and the emulator
 
 - [Short calls on real links](decisions/short-path.md)
+- [Short calls: meetings for all, and links in memory](decisions/short-calls.md)
 - [Sums of middle length, and grids over 3x3](decisions/middle-sums.md)
 - [Several cores for the links](decisions/cores-for-links.md)
 - [The link threads add, write and forward](decisions/work-on-link-threads.md)

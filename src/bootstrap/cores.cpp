@@ -53,6 +53,12 @@ std::size_t side_streams_of_link(const config::Settings& settings) {
   return std::clamp<std::size_t>(spare, std::clamp<std::size_t>(cores / 4, 1, 3), 6);
 }
 
+// With fewer cores to spare, the ring alone is as fast. See journal/decisions/short-calls.md.
+bool memory_links_want_streams(const config::Settings& settings) {
+  constexpr std::size_t kLeastSpare = 3;
+  return settings.link_streams || cores_of_node(settings) >= settings.ranks_per_node + kLeastSpare;
+}
+
 // Otherwise it has too much else to do, and would keep the others waiting.
 bool driver_shares_bulk(const config::Settings& settings) {
   return side_streams_of_link(settings) <= (settings.ranks_per_node == 1 ? 3 : 2);

@@ -12,6 +12,7 @@ bool may_spin(const config::Settings& settings);
 std::optional<int> core_of_rank(const config::Settings& settings);
 // How many streams a fast link gets each way. The node has as many link threads.
 std::size_t side_streams_of_link(const config::Settings& settings);
+bool memory_links_want_streams(const config::Settings& settings);  // As those over TCP do.
 // Whether the thread that drives the node moves the bytes that those have no time for.
 bool driver_shares_bulk(const config::Settings& settings);
 // Where those threads go, by their numbers. Any further ones are not placed, and do not spin.

@@ -47,7 +47,9 @@ bench::WorkloadAtScale workload_source(const BenchOptions& options) {
 
 std::string transport_name(const config::Settings& settings, const bench::RunInfo& venue) {
   if (venue.simulated) return "simulated";
-  if (!settings.shares_memory()) return "tcp";
+  const bool is_by_default =
+      settings.transport == config::Transport::automatic && venue.machines == 1;
+  if (!settings.shares_memory() && !is_by_default) return "tcp";
   return venue.machines > 1 ? "shared memory and tcp" : "shared memory";
 }
 

@@ -356,7 +356,7 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.grace_period = parse_time(text); }},
     {"transport", "auto",
      "`tcp`, or `memory`: shared memory between nodes on one machine. `auto` is `memory` with "
-     "emulation, and otherwise `tcp`.",
+     "emulation or under a lone launcher, and otherwise `tcp`.",
      read_transport},
     {"link-streams", "auto",
      "How many threads move a node's long calls, each with a TCP stream each way on a link: 0 to "

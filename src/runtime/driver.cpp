@@ -118,7 +118,7 @@ void Driver::wait_and_work(Time latest, base::WorkingSet& set) {
   if (node_) node_->list_working_set(set);
   recorder_.list_working_set(set);
   list_termination_flags(set);
-  ranks_.ask_for_wake_up();
+  ask_for_wake_up();
   poller_.wait(std::min(next_work_, latest), &set);
   poller_.run_tasks();
   work();
@@ -126,6 +126,7 @@ void Driver::wait_and_work(Time latest, base::WorkingSet& set) {
 
 bool Driver::spin_and_work(Time latest, os::Spinner& spinner, const Inbox& inbox) {
   ranks_.stay_awake();
+  links_.poll();
   // The poller's word is taken soon in any case, so that neither busy ranks nor one busy link can
   // keep the others unheard.
   constexpr int kMostUnpolled = 8;

@@ -33,7 +33,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   bool spin_and_work(Time latest, os::Spinner& spinner, const Inbox& inbox);
   // Has the poller's file show when there is work again, for whichever thread drives next.
   void set_timer() {
-    ranks_.ask_for_wake_up();
+    ask_for_wake_up();
     poller_.wake_at(running() ? next_work_ : Time());
   }
   void finish();
@@ -49,6 +49,10 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void stop() { stopping_ = true; }
 
  private:
+  void ask_for_wake_up() {
+    ranks_.ask_for_wake_up();
+    next_work_ = links_.stop_polling(next_work_);
+  }
   bool gather_ranks();
   void look_after_woken_ranks();
   void command(engine::Slot slot, engine::Command&& command);

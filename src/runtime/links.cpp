@@ -27,6 +27,7 @@ Links::Links(const config::Settings& settings, os::Poller& poller, bootstrap::Co
       poller_(poller),
       connector_(connector),
       driver_has_turns_(bootstrap::driver_shares_bulk(settings)),
+      memory_wants_streams_(bootstrap::memory_links_want_streams(settings)),
       random_(index(settings.node()) + 1) {
   for (const auto& [from, to] : settings.silent_cut) apply(bootstrap::SilentCut{from, to, true});
   for (const config::Impairment& impairment : settings.impairments) apply(impairment);
@@ -49,10 +50,12 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
   side.is_on_this_machine = line.other_machine == 0;
   try {
     auto window = join_window(direction, line.other_machine);
-    side.connection = line.own.memory
-                          ? transport::make_memory_connection(std::move(line), poller_)
-                          : transport::make_tcp_connection(std::move(line), poller_,
-                                                           std::move(window), driver_has_turns_);
+    const auto ring_has_turns = settings_.emulate ? std::nullopt : std::optional(driver_has_turns_);
+    side.connection =
+        line.own.memory
+            ? transport::make_memory_connection(std::move(line), poller_, ring_has_turns)
+            : transport::make_tcp_connection(std::move(line), poller_, std::move(window),
+                                             driver_has_turns_);
   } catch (const std::system_error& error) {
     config::Log::of_node(settings_).warning(
         fmt::format("no link to the {}: {}", name(direction), error.what()));
@@ -198,6 +201,7 @@ void Links::call_ended(const engine::Finished& call) {
 // Once there are threads, every link needs streams to pass their bytes on.
 void Links::note_bulk(Direction direction, const fabric::Packet& packet) {
   Side& side = sides_[index(direction)];
+  if (side.is_in_memory && !memory_wants_streams_) return;
   has_sent_bulk_ = true;
   const auto bytes_queued = [&] { return side.connection->unacknowledged_bytes(); };
   has_fast_link_ = has_fast_link_ || side.speed.sent(packet.label, packet.payload.size,
@@ -333,6 +337,23 @@ bool Links::deliver_answers(engine::Node& node) {
   return packets_heard_ != before;
 }
 
+void Links::poll() {
+  if (std::exchange(are_polled_, true)) return;
+  for (const Side& side : sides_) {
+    if (side.connection) side.connection->set_polled(true);
+  }
+}
+
+Time Links::stop_polling(Time until) {
+  if (!std::exchange(are_polled_, false)) return until;
+  for (const Side& side : sides_) {
+    if (!side.connection || !side.is_in_memory) continue;
+    side.connection->set_polled(false);
+    until = side.connection->settle(until);
+  }
+  return until;
+}
+
 Time Links::settle(Time until) {
   has_unsettled_packets_ = false;
   for (const Side& side : sides_) {
@@ -398,6 +419,7 @@ void Links::watch_delivery(Time now) {
 // A socket that closes with bytes unread is reset, which loses what it had still to send. So each
 // neighbour is told that no more will come, and closes first.
 void Links::hang_up() {
+  stop_polling(kNever);
   for (Side& side : sides_) {
     side.reset_at = kNever;
     side.stalled_until = Time();

@@ -49,6 +49,10 @@ class Links {
   void deliver(engine::Node& node);
   // The same, only from the links that expect an answer. Returns whether they had any news.
   bool deliver_answers(engine::Node& node);
+  // Between these two the thread does not sleep, so neighbours in shared memory need not wake it.
+  // The second returns as settle() does.
+  void poll();
+  Time stop_polling(Time until);
   // Before the thread sleeps `until`. Returns when it must wake, which may be sooner.
   Time settle(Time until);
   bool has_unsettled_packets() const { return has_unsettled_packets_; }
@@ -140,10 +144,12 @@ class Links {
   std::uint64_t packets_heard_ = 0;
   Time last_arrival_;  // Of anything sent.
   bool has_unsettled_packets_ = false;
+  bool are_polled_ = false;
   Time next_sample_;
   Time next_stall_sample_;
   double measured_rate_ = 0;
   double lasting_rate_ = 0;  // The most that a link has ever carried between two samples.
+  const bool memory_wants_streams_;
   std::minstd_rand random_;
 };
 

@@ -36,6 +36,12 @@ struct PeerSocket {
   Time origin() const { return other_machine == 0 ? Time() : os::clock_now(); }
 };
 
+struct PlacedPacket {
+  fabric::Packet packet;
+  std::uint32_t place = 0;  // See side_streams.hpp.
+  bool corrupt = false;     // See Connection::send().
+};
+
 class LinkThreads;
 class OutgoingStream;
 class IncomingStream;
@@ -53,6 +59,7 @@ struct Delivery {
   bool awaits_network = false;    // Some bytes are unacknowledged, though the neighbour has room.
 };
 std::optional<Delivery> tcp_delivery(const os::Descriptor& socket);
+std::size_t bytes_in_kernel(const os::Descriptor& socket);  // Sent, and not yet acknowledged.
 
 // For how long any one of a connection's streams has stood still. See stall_clocks.hpp.
 struct Stall {
@@ -71,6 +78,9 @@ class Connection {
   // True a few times after a short write, until anything comes. The next receive() then reads
   // without the poller's word, which would take a microsecond longer.
   virtual bool expects_answer() { return false; }
+  // While this is set, the thread asks expects_answer() again and again, and needs no wake-up. It
+  // calls settle() once it has cleared it.
+  virtual void set_polled(bool /*is_polled*/) {}
   // Passes on what send() has held back, before the thread sleeps `until`. Returns when the thread
   // must wake, which may be sooner.
   virtual Time settle(Time until) = 0;
@@ -106,6 +116,8 @@ inline constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 30;
 std::unique_ptr<Connection> make_tcp_connection(PeerSocket line, os::Poller& poller,
                                                 std::unique_ptr<WindowShare> window = nullptr,
                                                 bool first_stream_has_turns = false);
-std::unique_ptr<Connection> make_memory_connection(PeerSocket line, os::Poller& poller);
+// Without `first_stream_has_turns`, it takes no side streams.
+std::unique_ptr<Connection> make_memory_connection(PeerSocket line, os::Poller& poller,
+                                                   std::optional<bool> first_stream_has_turns = {});
 
 }  // namespace gridcast::transport

@@ -8,6 +8,7 @@
 #include "base/checksum.hpp"
 #include "base/streaming_copy.hpp"
 #include "os/forks.hpp"
+#include "transport/side_streams.hpp"
 
 namespace gridcast::transport {
 
@@ -140,7 +141,8 @@ ShmRingFiles ShmRingFiles::make() {
 ShmRingWriter::ShmRingWriter(ShmRingFiles files)
     : files_(std::move(files)), shm_ring_(map_shm_ring(files_.memory)) {}
 
-bool ShmRingWriter::write(const Packet& packet, bool corrupt, bool is_last_word) {
+bool ShmRingWriter::write(const Packet& packet, bool corrupt, std::uint32_t place,
+                          bool is_last_word) {
   if (written_ - shm_ring_->read.load() >= kSlots - (is_last_word ? 0 : 1)) return false;
   Slot& slot = shm_ring_->slots[written_ % kSlots];
   const std::size_t size = packet.payload.size + route_bytes(packet).size();
@@ -154,6 +156,7 @@ bool ShmRingWriter::write(const Packet& packet, bool corrupt, bool is_last_word)
   }
   const Payload& payload = packet.payload;
   slot.header = FrameHeader::of(packet, Time());
+  slot.header.place = place;
   slot.payload_checksum =
       payload.checksum != 0 ? payload.checksum : base::checksum(payload.bytes());
   slot.check = check_frame(slot.header, slot.payload_checksum, route_bytes(packet));
@@ -210,27 +213,35 @@ ShmRingReader::ShmRingReader(const ShmRingFiles& files)
   lender_->shm_ring = shm_ring_;
 }
 
-bool ShmRingReader::read(std::vector<Packet>& packets) {
+bool ShmRingReader::has_frames() const { return shm_ring_->written.load() != read_; }
+
+bool ShmRingReader::read(std::vector<Packet>& packets, SideStreams* in_order_with) {
   if (shm_ring_->damaged.load()) return false;
   const std::uint64_t written = shm_ring_->written.load();
   if (written == read_) return true;
   if (written - read_ > kSlots) return false;
   lends_ = false;
   for (; read_ < written; ++read_) {
-    std::optional<Packet> packet = read_one();
+    std::uint32_t place = 0;
+    std::optional<Packet> packet = read_one(place);
     if (!packet) return false;
-    packets.push_back(std::move(*packet));
+    if (in_order_with == nullptr) {
+      packets.push_back(std::move(*packet));
+    } else {
+      in_order_with->take_from_first_stream({std::move(*packet), place}, packets);
+    }
   }
   shm_ring_->read.store(read_);
   activity_.note_frame();
   return true;
 }
 
-std::optional<Packet> ShmRingReader::read_one() {
+std::optional<Packet> ShmRingReader::read_one(std::uint32_t& place) {
   // A copy, so that nothing can change between its check and its use.
   const Slot slot = shm_ring_->slots[read_ % kSlots];
   const std::size_t size = slot.header.body_size();
   if (!slot.header.possible()) return std::nullopt;
+  place = slot.header.place;
   std::shared_ptr<Loan> loan;
   Payload body;
   if (size <= slot.short_body.size()) {

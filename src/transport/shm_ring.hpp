@@ -12,6 +12,7 @@ namespace gridcast::transport {
 
 struct Inlet;
 struct Lender;
+class SideStreams;
 
 // Whether a frame has crossed in the last few wake-ups, so that another is likely to.
 class Activity {
@@ -28,7 +29,8 @@ class ShmRingWriter {
   explicit ShmRingWriter(ShmRingFiles files);
 
   // False if there is no room until the receiver has looked. One slot is kept for a last word.
-  bool write(const fabric::Packet& packet, bool corrupt, bool is_last_word = false);
+  bool write(const fabric::Packet& packet, bool corrupt, std::uint32_t place = 0,
+             bool is_last_word = false);
   // Sees to it that the receiver looks by then at what has been written, and wakes it no sooner.
   void wake_reader_by(Time time);
   void list_working_set(base::WorkingSet& set) const;
@@ -57,13 +59,14 @@ class ShmRingReader {
 
   // Adds what has been written. False if any of it is unsound, or if a payload that was left to
   // Block::is_intact() has proved so since.
-  bool read(std::vector<fabric::Packet>& packets);
+  bool read(std::vector<fabric::Packet>& packets, SideStreams* in_order_with = nullptr);
+  bool has_frames() const;
   // Promises to read again by then. False if there is something to read already.
   bool rest_until(Time time);
   void list_working_set(base::WorkingSet& set) const;
 
  private:
-  std::optional<fabric::Packet> read_one();
+  std::optional<fabric::Packet> read_one(std::uint32_t& place);
 
   std::shared_ptr<Inlet> shm_ring_;
   std::shared_ptr<Lender> lender_;

@@ -205,6 +205,25 @@ std::size_t SideStreams::waiting_bytes() const {
   return bytes;
 }
 
+// In this order, so that bytes are counted twice at worst, and never missed.
+std::size_t SideStreams::unacknowledged_bytes() const {
+  std::size_t bytes = waiting_bytes();
+  for (const auto& stream : outgoing_) bytes += bytes_in_kernel(stream->socket());
+  return bytes;
+}
+
+void SideStreams::add_deliveries_to(Delivery& all) const {
+  for (const auto& stream : outgoing_) {
+    const std::optional<Delivery> more = tcp_delivery(stream->socket());
+    if (!more) continue;
+    all.acknowledged_bytes += more->acknowledged_bytes;
+    all.retransmissions += more->retransmissions;
+    all.timeouts += more->timeouts;
+    all.bytes_per_second = std::max(all.bytes_per_second, more->bytes_per_second);
+    all.receiver_is_full = all.receiver_is_full || more->receiver_is_full;
+  }
+}
+
 void SideStreams::take_from_first_stream(PlacedPacket packet, std::vector<Packet>& packets) {
   if (!early_.empty() || packet.place != released_.aside)
     return early_.push_back(std::move(packet));

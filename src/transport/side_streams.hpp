@@ -29,12 +29,6 @@
 
 namespace gridcast::transport {
 
-struct PlacedPacket {
-  fabric::Packet packet;
-  std::uint32_t place = 0;
-  bool corrupt = false;  // See Connection::send().
-};
-
 // What both ends have. Its public calls are for the thread that drives the node.
 class SideStream : public LinkThread::Client {
  public:
@@ -139,6 +133,8 @@ class SideStreams {
   std::uint32_t place_on_first_stream();
   const std::vector<std::shared_ptr<OutgoingStream>>& outgoing() const { return outgoing_; }
   std::size_t waiting_bytes() const;
+  std::size_t unacknowledged_bytes() const;
+  void add_deliveries_to(Delivery& all) const;
 
   // Inward. These two add to `packets` all whose turn has come.
 

@@ -73,11 +73,8 @@ class TcpConnection final : public Connection {
   }
 
   std::size_t unacknowledged_bytes() const override {
-    std::size_t bytes = gathered_.size() + backlog_bytes_ + bytes_in_kernel(line_.socket);
-    // In this order, so that bytes are counted twice at worst, and never missed.
-    bytes += side_streams_.waiting_bytes();
-    for (const auto& stream : side_streams_.outgoing()) bytes += bytes_in_kernel(stream->socket());
-    return bytes;
+    return gathered_.size() + backlog_bytes_ + bytes_in_kernel(line_.socket) +
+           side_streams_.unacknowledged_bytes();
   }
 
   // Most of them wait in the socket, since they are not worth a wake-up.
@@ -91,15 +88,7 @@ class TcpConnection final : public Connection {
 
   std::optional<Delivery> delivery() const override {
     std::optional<Delivery> all = tcp_delivery(line_.socket);
-    for (const auto& stream : side_streams_.outgoing()) {
-      const std::optional<Delivery> more = tcp_delivery(stream->socket());
-      if (!all || !more) continue;
-      all->acknowledged_bytes += more->acknowledged_bytes;
-      all->retransmissions += more->retransmissions;
-      all->timeouts += more->timeouts;
-      all->bytes_per_second = std::max(all->bytes_per_second, more->bytes_per_second);
-      all->receiver_is_full = all->receiver_is_full || more->receiver_is_full;
-    }
+    if (all) side_streams_.add_deliveries_to(*all);
     return all;
   }
 
@@ -199,12 +188,6 @@ class TcpConnection final : public Connection {
     early_reads_left_ = kEarlyReads;
     std::array parts = {fabric::Payload::view(gathered_)};
     write_or_keep(parts);
-  }
-
-  static std::size_t bytes_in_kernel(const os::Descriptor& socket) {
-    int bytes = 0;
-    ::ioctl(socket.get(), SIOCOUTQ, &bytes);
-    return bytes;
   }
 
   // TCP would wait 40 ms to acknowledge a lone segment, which takes up the sender's shared window.
@@ -319,6 +302,12 @@ class TcpConnection final : public Connection {
 };
 
 }  // namespace
+
+std::size_t bytes_in_kernel(const os::Descriptor& socket) {
+  int bytes = 0;
+  ::ioctl(socket.get(), SIOCOUTQ, &bytes);
+  return bytes;
+}
 
 std::unique_ptr<Connection> make_tcp_connection(PeerSocket line, os::Poller& poller,
                                                 std::unique_ptr<WindowShare> window,

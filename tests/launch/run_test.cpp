@@ -28,6 +28,17 @@ TEST_F(GridcastRun, TurnsRoundsOffOnlyIfRanksOutnumberCoresAndNobodyAskedForThem
   EXPECT_EQ(rounds_on_one_core("--emulate false --grid 1x2"), "false\n");
   EXPECT_EQ(rounds_on_one_core("--emulate false --grid 1x1"), "true\n");
   EXPECT_EQ(rounds_on_one_core("--emulate false --grid 1x2 --rounds true"), "true\n");
+  EXPECT_EQ(rounds_on_one_core("--emulate false --grid 1x2 --spares 1"), "true\n");
+}
+
+TEST_F(GridcastRun, LinksOneMachinesNodesThroughMemoryUnlessToldOtherwise) {
+  const auto transport_with = [&](const std::string& options) {
+    return run("gridcast run --no-labels --grid 1x2 --emulate false " + options +
+               " -- printenv GRIDCAST_TRANSPORT | sort -u")
+        .output;
+  };
+  EXPECT_EQ(transport_with(""), "memory\n");
+  EXPECT_EQ(transport_with("--transport tcp"), "tcp\n");
 }
 
 TEST_F(GridcastRun, StartsNoDeadNode) {

@@ -260,8 +260,9 @@ TEST(JobsWithSideStreams, SumToTheSameBitsWithAnyNumberOfThreads) {
   EXPECT_THAT(answers, testing::ElementsAre(StartsWith("bits ")));
 }
 
-TEST(JobsWithSideStreams, GoOnThroughResetsDamageAndPauses) {
-  HandStartedJob job("2x2", {{"emulate", "false"}, {"link-streams", "2"}});
+void go_on_through_resets_damage_and_pauses(const std::string& transport) {
+  HandStartedJob job("2x2",
+                     {{"emulate", "false"}, {"link-streams", "2"}, {"transport", transport}});
   ASSERT_THAT(job.start_the_rest(), Each("joined"));
   for (int round = 0; round < 9; ++round) {
     do {
@@ -278,6 +279,14 @@ TEST(JobsWithSideStreams, GoOnThroughResetsDamageAndPauses) {
     ASSERT_THAT(job.hear_all(), Each("right"));
   }
   EXPECT_THAT(job.finish(), Each(0));
+}
+
+TEST(JobsWithSideStreams, GoOnThroughResetsDamageAndPauses) {
+  go_on_through_resets_damage_and_pauses("tcp");
+}
+
+TEST(JobsWithSideStreams, GoOnThroughThoseBesideSharedMemoryToo) {
+  go_on_through_resets_damage_and_pauses("memory");
 }
 
 TEST(JobsWithSideStreams, MixNodesThatSignWithVmacAndWithGmac) {

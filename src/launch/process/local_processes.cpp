@@ -137,6 +137,10 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
       settings.forwarding != Forwarding::router) {
     texts["rounds"] = "false";
   }
+  if (layout.machines.size() == 1 && job.cluster.wiring.empty() &&
+      settings.transport == config::Transport::automatic && !settings.emulate) {
+    texts["transport"] = "memory";
+  }
   isolation_timeout_ = settings.timeouts.isolation;
   keeps_checkpoints_ = settings.keeps_checkpoints;
   start_timeout_ = settings.timeouts.start;

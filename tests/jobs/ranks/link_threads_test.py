@@ -7,7 +7,8 @@ class LinkThreads(JobTest):
     def play(self, grid: str, ranks: int, streams: int) -> None:
         shape = "--grid", grid, "--ranks-per-node", ranks
         links = "--emulate", "false", "--bandwidth", "25Gbit/s", "--link-streams", streams
-        self.assertEnds(self.launch(*shape, *links, "--", self.program("link_threads")))
+        for transport in "tcp", "memory":
+            self.assertEnds(self.launch(*shape, *links, "--transport", transport, "--", self.program("link_threads")))
 
     def test_buffers_are_whole_and_left_alone_once_a_call_has_returned(self) -> None:
         self.play("1x2", ranks=1, streams=4)
