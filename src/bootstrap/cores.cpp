@@ -15,6 +15,21 @@ std::size_t nodes_here(const config::Settings& settings) {
   return std::ranges::count(settings.hosts, settings.hosts[index(settings.node())]);
 }
 
+// Of the nodes below `end`, those on this machine that begin with ranks. Any other does so only in
+// the place of one that has died.
+std::size_t homes_here(const config::Settings& settings, std::size_t end) {
+  const auto is_here = [&](NodeId node) {
+    return index(node) < end &&
+           (settings.hosts.empty() ||
+            settings.hosts[index(node)] == settings.hosts[index(settings.node())]);
+  };
+  const std::size_t nodes = settings.hosts.empty()
+                                ? end
+                                : std::ranges::count(std::span(settings.hosts).first(end),
+                                                     settings.hosts[index(settings.node())]);
+  return nodes - std::ranges::count_if(settings.spares.spares(), is_here);
+}
+
 // Those that its launcher may use, since a rank may be bound to a part of them.
 std::size_t cores_of_job() {
   return std::max(os::available_cores(), os::available_cores(::getppid()));
@@ -27,6 +42,13 @@ std::size_t cores_of_node(const config::Settings& settings) {
 }  // namespace
 
 bool may_spin(const config::Settings& settings) {
+  const std::size_t homes = homes_here(settings, settings.shape.size());
+  // A machine of spares alone may come to hold ranks on all of them.
+  return !settings.emulate &&
+         (homes > 0 ? homes : nodes_here(settings)) * settings.ranks_per_node <= cores_of_job();
+}
+
+bool may_spin_while_idle(const config::Settings& settings) {
   return !settings.emulate && nodes_here(settings) * settings.ranks_per_node <= cores_of_job();
 }
 
@@ -37,6 +59,11 @@ std::optional<int> core_of_rank(const config::Settings& settings) {
   const std::vector<int> allowed = os::cores_of_this_thread();
   if (allowed.size() < cores_of_job()) return std::nullopt;
   const std::size_t node = index(settings.node());
+  if (!may_spin_while_idle(settings)) {
+    if (settings.spares.is_spare(settings.node())) return std::nullopt;
+    return allowed[(homes_here(settings, node) * settings.ranks_per_node + settings.slot()) %
+                   allowed.size()];
+  }
   const std::span hosts = settings.hosts;
   const std::size_t before =
       hosts.empty() ? node : std::ranges::count(hosts.first(node), hosts[node]);
@@ -69,7 +96,7 @@ bool driver_shares_bulk(const config::Settings& settings) {
 std::vector<int> cores_for_streams(const config::Settings& settings) {
   const std::vector<int> allowed = os::cores_of_this_thread();
   const std::size_t own = std::min(cores_of_node(settings), allowed.size());
-  if (!may_spin(settings) || own <= settings.ranks_per_node) return {};
+  if (!may_spin_while_idle(settings) || own <= settings.ranks_per_node) return {};
   const std::size_t usable = allowed.size() - allowed.size() / own * settings.ranks_per_node;
   std::vector<int> cores(std::min(side_streams_of_link(settings), own - settings.ranks_per_node));
   std::size_t place = index(settings.node()) * cores.size();

@@ -8,6 +8,8 @@ namespace gridcast::bootstrap {
 // Whether the machine has a core for each of the job's ranks on it. Never with emulation on, where
 // a node waits for the clock.
 bool may_spin(const config::Settings& settings);
+// That leaves idle spares out, which therefore spin only if there are cores for them too.
+bool may_spin_while_idle(const config::Settings& settings);
 // Where this rank then waits best (see os::OwnCore), unless it has been bound to cores of its own.
 std::optional<int> core_of_rank(const config::Settings& settings);
 // How many streams a fast link gets each way. The node has as many link threads.

@@ -24,6 +24,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   // Waits for the node's local ranks, and makes the node.
   void start();
   bool running() const { return node_ && !stopping_ && !node_->finished(); }
+  bool has_had_ranks() const { return admitted_; }
   bool has_work() const { return next_work_ <= os::clock_now(); }
   // Does what is due.
   void work();

@@ -163,7 +163,8 @@ class NodeLeader final : public NodeClient {
   }
 
   bool spin_and_work(Time latest, os::Spinner& spinner) noexcept try {
-    return may_spin_ && driver_->spin_and_work(latest, spinner, inbox_);
+    return may_spin_ && (may_spin_while_idle_ || driver_->has_had_ranks()) &&
+           driver_->spin_and_work(latest, spinner, inbox_);
   } catch (engine::Refused& loss) {
     lose_node(std::move(loss));
     return true;
@@ -216,7 +217,7 @@ class NodeLeader final : public NodeClient {
   }
 
   void stop_driving(Time came) {
-    const bool keeps = may_spin_ && came - left_at_.load() < kShortGap;
+    const bool keeps = may_spin_ && driver_->has_had_ranks() && came - left_at_.load() < kShortGap;
     // An outcome leaves a little to tidy up, which is not worth waking the progress thread for.
     if (!keeps && running() && driver_->has_work()) work();
     left_at_ = os::clock_now();
@@ -292,6 +293,7 @@ class NodeLeader final : public NodeClient {
   os::Descriptor alarm_ = os::make_timer();
   os::Poller::Watch alarm_watch_{idle_, alarm_, os::Poller::Watch::kEachSignal};
   const bool may_spin_ = bootstrap::may_spin(job_.settings);
+  const bool may_spin_while_idle_ = bootstrap::may_spin_while_idle(job_.settings);
   Time tested_at_;  // The session lets one of the program's threads wait at a time.
   std::mutex progress_lock_;
   // These five change only under the progress lock.

@@ -131,8 +131,10 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   texts.merge(common_settings(job, layout));
   // Read here too, so that a bad one is said once, and not by every process.
   const config::Settings settings = config::read_settings(texts);
+  const std::size_t idle = settings.spares.spares().size() * settings.ranks_per_node;
+  const std::size_t working = layout.ranks.size() - std::min(idle, layout.ranks.size());
   // All nodes must agree, so only a launcher that starts them all can decide.
-  if (layout.machines.size() == 1 && layout.ranks.size() > os::available_cores() &&
+  if (layout.machines.size() == 1 && working > os::available_cores() &&
       config::given_text(job.settings, "rounds").empty() &&
       settings.forwarding != Forwarding::router) {
     texts["rounds"] = "false";
