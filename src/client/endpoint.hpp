@@ -61,6 +61,8 @@ class Endpoint {
   virtual LocalMail* local_mail() { return nullptr; }
   // A hint for receive(), which changes only how it spends its time.
   virtual void expect(Awaited /*what*/) {}
+  // Likewise for post(): this thread will wait for the call that it posts next.
+  virtual void will_wait() {}
   // For a node that has not answered NodeRequest::retire. If this is true, it never touches the
   // buffers of an open call again, and all their outcomes come without it.
   virtual bool take_calls_back() { return false; }

@@ -85,6 +85,7 @@ void OpenCalls::send(PendingCall& pending, engine::CollectiveArgs&& call) {
   if (call.refusal.empty())
     endpoint_.lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies(),
                     pending.buffers.owners()});
+  if (!pending.may_be_request()) endpoint_.will_wait();
   endpoint_.post(std::move(call));
 }
 

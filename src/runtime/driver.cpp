@@ -169,6 +169,11 @@ void Driver::work() {
   if (epoch_ != Epoch{} && run_ == config::RunId::none) refuse(kRunBeganWithout);
 }
 
+bool Driver::only_serves_leader(Time now) {
+  if (std::exchange(has_served_others_, false)) served_others_at_ = now;
+  return open_calls_ == 0 && now - served_others_at_ > std::chrono::seconds(1);
+}
+
 // An idle node works once a heartbeat, so this is seldom due.
 void Driver::keep_in_touch() {
   const Time now = os::coarse_clock_now();
@@ -226,6 +231,10 @@ void Driver::look_after_woken_ranks() {
 void Driver::command(engine::Slot slot, engine::Command&& command) {
   recorder_.command(slot, command);
   const auto* const call = std::get_if<engine::CollectiveArgs>(&command);
+  if (slot == 0 && call != nullptr) ++open_calls_;
+  has_served_others_ |=
+      std::holds_alternative<engine::Post>(command) ||
+      (slot != 0 && call != nullptr && call->communicator != engine::CommunicatorId::world);
   if (slot == 0 && call != nullptr && call->count * call->element >= engine::Execution::kBulkBytes)
     link_threads_.rouse();
   if (node_) node_->command(slot, std::move(command));
@@ -247,6 +256,7 @@ std::string Driver::troubles() const {
 
 void Driver::transmit(Direction direction, fabric::Packet packet, Time needed_by) {
   recorder_.transmit(direction, packet);
+  has_served_others_ |= packet.kind >= fabric::Kind::control && packet.source != self_;
   links_.send(direction, packet, needed_by);
 }
 
@@ -337,8 +347,10 @@ void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (auto* const counted = std::get_if<engine::NodeCounters>(&notice)) add_delays(*counted);
   if (auto* const finished = std::get_if<engine::Finished>(&notice)) {
     finished->epoch = epoch_;
+    if (slot == 0) --open_calls_;
     links_.call_ended(*finished);
   }
+  has_served_others_ |= std::holds_alternative<engine::Delivered>(notice);
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
   if (is_last(notice)) connector_.stop_taking_ranks();
   keep_in_touch();  // A recovery may end any number of calls at once.

@@ -25,6 +25,10 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void start();
   bool running() const { return node_ && !stopping_ && !node_->finished(); }
   bool has_had_ranks() const { return admitted_; }
+  // Whether nobody is likely to need the node before its leader's next call: that has none open,
+  // and for a second the node has had no message, no relay, and no local rank's call on another
+  // communicator than the world.
+  bool only_serves_leader(Time now);
   bool has_work() const { return next_work_ <= os::clock_now(); }
   // Does what is due.
   void work();
@@ -161,6 +165,10 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   Epoch epoch_{};
   Epoch claims_are_of_{};
   config::RunId run_ = settings_.run;
+  const NodeId self_ = settings_.node();
+  int open_calls_ = 0;  // The leader's.
+  bool has_served_others_ = false;
+  Time served_others_at_;
   bool admitted_ = false;
   bool map_is_new_ = false;  // Its installing was the last event.
   bool stopping_ = false;

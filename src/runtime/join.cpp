@@ -104,6 +104,7 @@ class RankEndpoint final : public client::Endpoint {
   }
   std::uint64_t count_upsets() const override { return meetings_ ? meetings_->count_upsets() : 0; }
   void expect(client::Awaited what) override { awaited_.store(what, std::memory_order_relaxed); }
+  void will_wait() override { node_->will_wait(); }
   client::LocalMail* local_mail() override { return rings_.get(); }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);

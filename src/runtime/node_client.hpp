@@ -20,7 +20,8 @@ class NodeClient {
  public:
   virtual ~NodeClient() = default;
   virtual void post(engine::Command&& command) = 0;
-  // These three are client::Endpoint's.
+  // These four are client::Endpoint's.
+  virtual void will_wait() {}
   virtual bool take_calls_back() { return false; }
   virtual void lend(const client::Loan& /*loan*/) {}
   virtual client::ScratchBuffer share(std::size_t /*size*/, client::ScratchBuffer spare) {

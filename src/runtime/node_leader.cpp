@@ -8,6 +8,9 @@
 // stops, the node is unattended until the next look. The rank sets no timer meanwhile, since in a
 // virtual machine that costs as much as a hop, and all the others wait for it.
 //
+// If nobody else needs the node, the rank keeps it across a few milliseconds of computing too. The
+// packets of a neighbour that calls sooner then take no time from that.
+//
 // A signal handler on a thread that held the progress lock would silence the node. So signals are
 // blocked meanwhile, and when one comes the thread puts the progress lock down before it lets the
 // handler run.
@@ -29,6 +32,7 @@ namespace {
 std::atomic<pid_t> silenced_in = 0;  // A child that is forked afterwards may have nodes of its own.
 
 constexpr Duration kShortGap = std::chrono::microseconds(250);  // Between two calls.
+constexpr Duration kLongGap = std::chrono::milliseconds(4);     // If nobody else needs the node.
 
 // Each look may take a core from a rank, so they grow rarer as the calls go on.
 Duration time_between_looks(Duration kept_for) {
@@ -82,7 +86,10 @@ class NodeLeader final : public NodeClient {
     os::flush_error_output();
   }
 
+  void will_wait() override { will_wait_ = true; }
+
   void post(engine::Command&& command) noexcept override {
+    const bool will_wait = will_wait_.exchange(false);
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
     commands_.put(std::move(command));
@@ -92,7 +99,9 @@ class NodeLeader final : public NodeClient {
     work();
     // The call may be over already, and then nobody will wait for it.
     if (inbox_.has_notice()) return stop_driving(came);
-    if (!keeps_node_ || !running()) hand_node_back();
+    gap_ = kShortGap;
+    const bool may_compute_on = !will_wait && (came_late_ || came - left_at_.load() >= kShortGap);
+    if (!keeps_node_ || !running() || may_compute_on) hand_node_back();
   }
 
   void help_until(Time latest) noexcept override {
@@ -217,7 +226,10 @@ class NodeLeader final : public NodeClient {
   }
 
   void stop_driving(Time came) {
-    const bool keeps = may_spin_ && driver_->has_had_ranks() && came - left_at_.load() < kShortGap;
+    const bool may_keep = may_spin_ && came != kNever && driver_->has_had_ranks();
+    gap_ = may_keep && driver_->only_serves_leader(came) ? kLongGap : kShortGap;
+    came_late_ = came - left_at_.load() >= kShortGap;
+    const bool keeps = may_keep && came - left_at_.load() < gap_.load();
     // An outcome leaves a little to tidy up, which is not worth waking the progress thread for.
     if (!keeps && running() && driver_->has_work()) work();
     left_at_ = os::clock_now();
@@ -243,7 +255,7 @@ class NodeLeader final : public NodeClient {
   bool is_left_to_caller() {
     if (alarm_watch_.take_fired()) {
       const Time now = os::clock_now();
-      const Duration usual = caller_drives_ ? time_between_looks({}) : kShortGap;
+      const Duration usual = caller_drives_ ? time_between_looks({}) : gap_.load();
       if (keeps_node_ && now - left_at_.load() < usual) return set_next_look(now), true;
       is_looked_after_ = false;
     }
@@ -296,14 +308,17 @@ class NodeLeader final : public NodeClient {
   const bool may_spin_while_idle_ = bootstrap::may_spin_while_idle(job_.settings);
   Time tested_at_;  // The session lets one of the program's threads wait at a time.
   std::mutex progress_lock_;
-  // These five change only under the progress lock.
+  // These seven change only under the progress lock.
   os::Spinner spinner_{bootstrap::core_of_rank(job_.settings)};
   std::atomic<bool> caller_drives_ = false;
   std::atomic<bool> keeps_node_ = false;
   std::atomic<Time> left_at_;  // When the program's thread last stopped driving.
+  bool came_late_ = false;     // To that wait, after more than a short gap.
   std::atomic<Time> kept_since_;
+  std::atomic<Duration> gap_ = kShortGap;      // For so long the node is left to a rank.
   std::atomic<bool> is_looked_after_ = false;  // The alarm is set, or is about to be.
   std::atomic<bool> has_started_ = false;
+  std::atomic<bool> will_wait_ = false;
   std::atomic<bool> halted_ = false;
   std::optional<engine::Refused> lost_;  // Under the progress lock.
   std::unique_ptr<Driver> driver_;

@@ -1,3 +1,4 @@
+#include "os/cores.hpp"
 #include "shell.hpp"
 
 namespace gridcast::launch {
@@ -28,7 +29,16 @@ TEST_F(GridcastRun, TurnsRoundsOffOnlyIfRanksOutnumberCoresAndNobodyAskedForThem
   EXPECT_EQ(rounds_on_one_core("--emulate false --grid 1x2"), "false\n");
   EXPECT_EQ(rounds_on_one_core("--emulate false --grid 1x1"), "true\n");
   EXPECT_EQ(rounds_on_one_core("--emulate false --grid 1x2 --rounds true"), "true\n");
-  EXPECT_EQ(rounds_on_one_core("--emulate false --grid 1x2 --spares 1"), "true\n");
+}
+
+TEST_F(GridcastRun, CountsNoCoreForAnIdleSpare) {
+  const std::vector<int> cores = os::cores_of_this_thread();
+  if (os::available_cores() < 2) GTEST_SKIP() << "it takes two cores";
+  EXPECT_EQ(run(fmt::format("taskset -c {},{} gridcast run --no-labels --emulate false --grid 1x3 "
+                            "--spares 1 -- sh -c 'echo ${{GRIDCAST_ROUNDS:-true}}' | grep -c false",
+                            cores[0], cores[1]))
+                .output,
+            "0\n");
 }
 
 TEST_F(GridcastRun, LinksOneMachinesNodesThroughMemoryUnlessToldOtherwise) {
