@@ -54,6 +54,14 @@ if(SPIN)
   endif()
   add_test(NAME model.DisksThatBelongToMachinesLoseNothingAndBeginNoAttemptInVain
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model seats 3 2 1 1 1)
+  add_test(NAME model.KeptCheckpointsStayWholeThroughPowerCutsAndGoingBack
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model kept 5 3)
+  add_test(NAME model.AnArchiveAlwaysHasAWholeCheckpoint
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model archive 2)
+  foreach(model kept archive)
+    add_test(NAME model.FindsEachPlantedBug.${model}
+             COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
+  endforeach()
   add_test(NAME model.AnAttemptHasOneFirstMapThoughItLacksANode
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model founders)
   add_test(NAME model.AMoveCostsNoMajority COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model movers)
