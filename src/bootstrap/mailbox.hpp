@@ -82,6 +82,8 @@ class Mailbox {
   static constexpr std::string_view kStopAtCheckpoint = "stop-at-checkpoint";
   // Its text changes whenever a rank has written a piece of a checkpoint.
   static constexpr std::string_view kDiskProgress = "disk-progress";
+  // When the newest confirmed checkpoint was written, in seconds since 1970.
+  static constexpr std::string_view kNewestOnDisk = "newest-on-disk";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats, or to
   // what launchers tell each other: they hear only those that have the same.

@@ -23,6 +23,10 @@ struct CheckpointSettings {
   Duration disk_interval{};
   Duration disk_timeout = std::chrono::minutes(10);
   bool lost_disks = false;
+  std::size_t keep = 0;
+  Duration keep_interval{};
+  std::filesystem::path archive;  // Empty if there is none.
+  Duration archive_interval{};
   // Of a named run, whose launchers have claimed this attempt. Otherwise these are zero.
   std::uint64_t named_run = 0;
   storage::AttemptId attempt;
@@ -30,9 +34,12 @@ struct CheckpointSettings {
   storage::OnProgress on_disk_progress;  // It is called on the disk's thread.
   // So is this, once a record is synced on the rank's disk, and before that is confirmed.
   std::function<void(const storage::Stamp&)> on_record = [](const storage::Stamp& /*record*/) {};
+  // And this, once that is confirmed, with the time at which its checkpoint was written.
+  std::function<void(std::time_t)> on_confirmed = [](std::time_t /*written*/) {};
   // If any rank is asked in a blocking save, all flush it, leave the job and get `stopped`.
   std::function<bool()> is_asked_to_stop = [] { return false; };
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};
+  std::function<void(std::string_view)> log_warning = [](std::string_view /*line*/) {};
   // Whether the launcher knows of a confirmed checkpoint. A restore that succeeds tells it of one.
   std::function<bool()> launcher_knows_of_one = [] { return false; };
   std::function<void()> on_restored = [] {};

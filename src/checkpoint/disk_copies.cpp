@@ -73,12 +73,13 @@ void DiskSteps::write_copy(const Images& image) noexcept {
                              static_cast<std::uint64_t>(image.list().front().peer)};
   state_.parts.emplace_back(part, true);
   state_.late_look.reset();
-  begin(DiskPhase::writing,
-        [path = settings_.folder, part, image, on_progress = settings_.on_disk_progress] {
-          const storage::CheckpointFolder folder(path);
-          folder.claim(part.run, part.checkpoint.attempt);
-          folder.write_part(part, true, image.bytes(), on_progress);
-        });
+  begin(DiskPhase::writing, [path = settings_.folder, part, image, keeps = state_.is_keeping,
+                             on_progress = settings_.on_disk_progress] {
+    const storage::CheckpointFolder folder(path);
+    folder.claim(part.run, part.checkpoint.attempt);
+    folder.write_part(part, true, image.bytes(), on_progress);
+    if (keeps) folder.keep_parts(std::array{std::pair(part, true)});
+  });
 }
 
 }  // namespace gridcast::checkpoint

@@ -1,12 +1,14 @@
 // Where one rank stands in writing checkpoints to disk. See disk_steps.hpp.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
 #include "gridcast/gridcast.hpp"
 #include "storage/disk_errand.hpp"
 #include "storage/disk_thread.hpp"
+#include "storage/kept_checkpoints.hpp"
 
 namespace gridcast::checkpoint {
 
@@ -20,6 +22,7 @@ struct DiskWork {
   // Before the process ends. Whatever is left after this time goes with the next job's checkpoint.
   void finish_removal() const {
     if (is_removing) thread.wait(std::chrono::seconds(5));
+    archive_thread.wait(std::chrono::seconds(5));
   }
   // A rank that has been out knows none of the run, but its thread may still be at work.
   void forget() {
@@ -58,6 +61,16 @@ struct DiskWork {
   bool is_removing = false;  // The thread's last task is to remove what a record has replaced.
   Time timed_from;           // For the thread's present work.
   std::shared_ptr<storage::FolderNames> disk;  // Known once a write or a claim has finished.
+
+  // See disk_keeping.cpp. The threads note when the newest was kept, and archived, or else 0.
+  struct Older {
+    std::atomic<storage::UnixSeconds> kept_at = 0;
+    std::atomic<storage::UnixSeconds> archived_at = 0;
+  };
+  const std::shared_ptr<Older> older = std::make_shared<Older>();
+  bool is_keeping = false;  // The checkpoint that it last began to write.
+  storage::DiskThread archive_thread;
+  std::optional<Time> last_round;
 
   // These three are of the present phases, and the same on all ranks.
   storage::Votes ranks_votes;

@@ -93,6 +93,8 @@ Request DiskSteps::poll(Patience patience) {
     mine.has_unwritten_checkpoint = state_.has_unwritten_checkpoint;
     mine.has_not_restored = state_.may_replace ? 0 : 1;
     mine.confirmed_call = state_.confirmed_call;
+    mine.objects_to_keeping = objects_to_keeping();
+    mine.objects_to_archiving = objects_to_archiving();
     return maximum(std::as_bytes(std::span(&mine, 1)), std::as_writable_bytes(std::span(&all_, 1)));
   });
   if (has_failed(request)) return request;
@@ -193,14 +195,15 @@ void DiskSteps::write_parts() noexcept {
   state_.has_unwritten_checkpoint = false;
   state_.last_write = os::clock_now();
   state_.writing = polled_;
+  state_.is_keeping = all_.objects_to_keeping == 0;
   state_.names = store_.confirmed.names;
   std::erase_if(state_.saves,
                 [&](const auto& it) { return it.first != state_.record->checkpoint; });
   state_.saves[polled_] = store_.confirmed.save;
   begin(DiskPhase::writing, [path = settings_.folder, record = *state_.record, stamp = polled_,
                              own = store_.confirmed.own, copies = store_.confirmed.copies,
-                             parts = state_.parts, disk = state_.disk,
-                             on_progress = settings_.on_disk_progress] {
+                             parts = state_.parts, disk = state_.disk, keeps = state_.is_keeping,
+                             older = state_.older, on_progress = settings_.on_disk_progress] {
     const CheckpointFolder folder(path);
     const storage::Listing found = folder.claim(record.run, stamp.attempt);
     *disk = found.names();
@@ -210,6 +213,9 @@ void DiskSteps::write_parts() noexcept {
     for (const auto& [part, is_copy] : parts)
       folder.write_part(part, is_copy, (is_copy ? copies : own).of(static_cast<Rank>(part.rank)),
                         on_progress);
+    if (!keeps) return;
+    folder.keep_parts(parts);
+    older->kept_at = storage::unix_seconds_now();
   });
 }
 
@@ -242,6 +248,7 @@ Request DiskSteps::move_on(Patience patience) {
     begin_record(polled_, newest);
   } else {
     begin_removal();
+    archive_if_due();
     state_.confirmed_call = state_.record->stamp.call;
     log_confirmation();
   }

@@ -42,6 +42,7 @@
 // 7. A disk joins a set only once it has a record, or before the first checkpoint. A flush succeeds
 //    only if each rank's disk has that rank's parts.
 // 8. Parts are written only under a confirmed record, and after all other checkpoints are removed.
+//    Those that are kept lie apart from all this (disk_keeping.cpp).
 #pragma once
 
 #include "checkpoint/checkpoint_store.hpp"
@@ -98,6 +99,8 @@ class DiskSteps {
     std::uint64_t has_lost_parts = 0;
     std::uint64_t has_not_restored = 0;
     std::uint64_t confirmed_call = 0;
+    std::uint64_t objects_to_keeping = 0;
+    std::uint64_t objects_to_archiving = 0;
   };
   struct Survey;
   struct Loading;
@@ -133,6 +136,11 @@ class DiskSteps {
   void log_confirmation() const noexcept;
   void give_up_phase();
   void remove_abandoned();
+
+  bool objects_to_keeping() const;
+  bool objects_to_archiving() const;
+  void archive_if_due() noexcept;
+  std::function<void(const storage::CheckpointFolder&)> thinning_out() const;
 
   RanksDisk own_disk(const storage::FolderNames& names) const;
   static std::vector<std::uint64_t> idle_beside(const std::vector<RanksDisk>& disks);

@@ -206,10 +206,13 @@ void DiskSteps::begin_removal() noexcept {
     last.confirmed = record;
     tell_idle = errand_task(std::move(last), any_will_do, {});
   }
-  begin(DiskPhase::idle, [path = settings_.folder, record, self = self_, tell_idle] {
-    if (tell_idle) tell_idle();
-    CheckpointFolder(path).remove_all_before(record, self);
-  });
+  begin(DiskPhase::idle,
+        [path = settings_.folder, record, self = self_, tell_idle, thin_out = thinning_out()] {
+          if (tell_idle) tell_idle();
+          const CheckpointFolder folder(path);
+          folder.remove_all_before(record, self);
+          thin_out(folder);
+        });
   state_.is_removing = true;
 }
 

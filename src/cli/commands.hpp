@@ -19,6 +19,7 @@ inline constexpr int kBySignal = 128;
 Action define_run(CLI::App& command);
 Action define_create(CLI::App& command);
 Action define_resume(CLI::App& command);
+Action define_checkpoints(CLI::App& command);
 Action define_messenger(CLI::App& command);
 Action define_spare(CLI::App& command);
 Action define_check(CLI::App& command);

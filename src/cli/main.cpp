@@ -27,6 +27,7 @@ constexpr Command kCommands[] = {
     {"run", "Start a program on every node of a grid", define_run},
     {"create", "Record a named run, which outlives power cuts and time limits", define_create},
     {"resume", "Join a named run, or start its next attempt from disk", define_resume},
+    {"checkpoints", "List, verify or copy the checkpoints on disk", define_checkpoints},
     {"messenger", "", define_messenger},
     {"spare", "", define_spare},
     {"check", "Measure a job's links and machines before it runs", define_check},

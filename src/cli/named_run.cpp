@@ -1,6 +1,7 @@
 #include "cli/named_run.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -15,6 +16,8 @@
 #include "launch/input/input_mark.hpp"
 #include "launch/named/disk_worker.hpp"
 #include "launch/named/end_letter.hpp"
+#include "observe/wording.hpp"
+#include "storage/going_back.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -24,6 +27,55 @@ namespace {
 constexpr const char* kRecordedSettings[] = {
     "grid",       "wrap",      "ranks-per-node", "spares",     "emulate",   "ports",
     "forwarding", "bandwidth", "latency",        "algorithms", "placement", "machine-bandwidth"};
+
+void require_fit(const storage::DiskRecord& record, const launch::JobSpec& job) {
+  if (const std::string why = launch::misfit(record, job); !why.empty())
+    throw std::invalid_argument("--from-checkpoint: " + why);
+}
+
+void require_fit(const storage::CheckpointDescription& it, const launch::JobSpec& job) {
+  require_fit(
+      storage::DiskRecord{.checkpoint = it.checkpoint, .ranks = it.ranks, .layout = it.layout},
+      job);
+}
+
+// What --source says: a checkpoint's name, folders, or both.
+struct Source {
+  explicit Source(const std::vector<std::string>& words) {
+    for (const std::string& word : words) {
+      if (!storage::CheckpointFolder::checkpoint_in(word)) {
+        folders.emplace_back(word);
+      } else if (!std::exchange(name, word).empty()) {
+        throw std::invalid_argument("--source names two checkpoints");
+      }
+    }
+  }
+
+  std::string name;
+  std::vector<std::filesystem::path> folders;
+};
+
+// The source is held first, so that its own run cannot remove it once this has succeeded.
+storage::OpenCheckpoint open_and_hold(const Source& source, const launch::JobSpec& job) {
+  allow_a_descriptor_for_each_part();
+  storage::OpenCheckpoint open(
+      source.folders, storage::choose_checkpoint(source.folders, source.name), source.name.empty());
+  const storage::FoundCheckpoint& found = open.found();
+  require_fit(found.description, job);
+  if (const std::vector<std::uint64_t> missing = found.missing_ranks(); !missing.empty()) {
+    throw std::invalid_argument(
+        fmt::format("--source: {} lacks {} there. Add a --source for each folder that has some",
+                    found.name(), observe::listed("rank", {missing.begin(), missing.end()})));
+  }
+  for (const storage::FoundCheckpoint::Place& place : found.places) {
+    try {
+      storage::hold_checkpoint(place.folder);
+    } catch (const std::system_error& error) {
+      fmt::print(stderr, "gridcast: the source is not held: {}\n", error.what());
+    }
+  }
+  return open;
+}
 
 }  // namespace
 
@@ -84,40 +136,72 @@ void name_the_run(launch::JobSpec& job) {
 }
 
 // The run's own record comes last. So if the power fails before, the same command can be repeated.
-void create_run(const launch::JobSpec& job, bool from_checkpoint) try {
+void create_run(const launch::JobSpec& job, bool from_checkpoint,
+                const std::vector<std::string>& sources) try {
+  const Source source(sources);
   const launch::NamedRun& named = *job.named;
   launch::refuse_if_in_use_here(named);
   const storage::CheckpointFolder folder(named.folder);
   const storage::Listing found = folder.examine();
+  // Parts with no more than this are of a `create` with a source that was cut short.
   const bool is_used = found.newest_run_record != storage::Stamp() ||
                        found.newest_claim.number > 0 || found.newest_record.attempt.number > 0 ||
-                       found.checkpoints > 0;
+                       (found.checkpoints > 0 && (source.folders.empty() || found.run == 0));
+  if (is_used && !source.folders.empty()) {
+    throw std::invalid_argument(fmt::format(
+        "{} holds a run already, and nothing was changed. A --source that is a folder begins a new "
+        "run, in another --checkpoint-folder. To go back within this one, give a checkpoint's name",
+        named.folder.string()));
+  }
   if (is_used && !from_checkpoint) {
     throw std::invalid_argument(fmt::format(
         "{} holds a run already, and nothing was changed. Use `gridcast resume`, or another "
         "folder, or --from-checkpoint to go on from its checkpoint with this command",
         named.folder.string()));
   }
-  if (from_checkpoint && (!is_used || found.run == 0))
+  std::optional<storage::OpenCheckpoint> copied;
+  std::optional<storage::CheckpointDescription> older;
+  if (!source.folders.empty()) {
+    copied = open_and_hold(source, job);
+  } else if (from_checkpoint && (!is_used || found.run == 0)) {
     throw std::invalid_argument("--from-checkpoint: " + named.folder.string() + " holds no run");
-  launch::DiskView view;  // A record that cannot be read here may be whole on another disk.
-  launch::read_into(view, folder, nullptr, false);
-  if (const std::string why = launch::misfit(view.report.brief, job); !why.empty())
-    throw std::invalid_argument("--from-checkpoint: " + why);
+  } else if (!source.name.empty()) {
+    older = storage::checkpoint_on_disk(folder, source.name);
+    require_fit(*older, job);
+  } else {
+    launch::DiskView view;  // A record that cannot be read here may be whole on another disk.
+    launch::read_into(view, folder, nullptr, false);
+    require_fit(view.report.brief, job);
+  }
 
   const std::uint64_t run = found.run != 0 ? found.run : storage::random_name();
   // The same on each of the run's disks, if they are up to date.
   const storage::AttemptId attempt{is_used ? found.newest_claim.number + 1 : 0, run};
   const storage::DiskName disk = folder.claim(run, attempt).disk;
-  if (!is_used) folder.write_record({.run = run, .stamp = {attempt}, .disk_sets = {{disk}}}, disk);
+  if (older) storage::go_back_to(*older, folder, attempt);
+  if (copied) storage::begin_run_from(*copied, folder, attempt);
+  if (!is_used && !copied)
+    folder.write_record({.run = run, .stamp = {attempt}, .disk_sets = {{disk}}}, disk);
   if (is_used) launch::InputMark::write(folder.files(), {.since = attempt.number});
   folder.write_run_record({run, stamp_of(attempt, storage::RunState::open), named.command}, disk);
+  if (copied) fmt::print("It begins from a copy of {}.\n", copied->found().name());
+  if (older)
+    fmt::print("It goes back to {}, once each of its disks has had this command.\n", source.name);
   fmt::print(
       "The run {} is recorded in {}. Now run this command on every machine, with `resume` in place "
       "of `create{}`.\n",
-      named.command.name, named.folder.string(), from_checkpoint ? " --from-checkpoint" : "");
+      named.command.name, named.folder.string(),
+      from_checkpoint ? (sources.empty() ? " --from-checkpoint" : " --from-checkpoint --source ...")
+                      : "");
 } catch (const std::runtime_error& error) {
   throw std::invalid_argument(error.what());
+}
+
+void allow_a_descriptor_for_each_part() {
+  rlimit files{};
+  if (::getrlimit(RLIMIT_NOFILE, &files) != 0) return;
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
 }
 
 int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,

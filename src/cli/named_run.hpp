@@ -12,8 +12,12 @@ void add_resume_options(CLI::App& command, launch::JobSpec& job);
 // After parsing: fills in `job.named`, and gives the job the settings that a named run implies.
 void name_the_run(launch::JobSpec& job);
 
-// Writes the run's first records, and starts nothing.
-void create_run(const launch::JobSpec& job, bool from_checkpoint);
+// Writes the run's first records, and starts nothing. `sources` has the words of --source.
+void create_run(const launch::JobSpec& job, bool from_checkpoint,
+                const std::vector<std::string>& sources = {});
+
+// For a storage::OpenCheckpoint, as far as the hard limit allows.
+void allow_a_descriptor_for_each_part();
 
 // Gives the command's exit code, or else launch::kTryAgain.
 int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,

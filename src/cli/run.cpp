@@ -413,11 +413,19 @@ Action define_create(CLI::App& command) {
   const CLI::Option* adopts =
       command.add_flag("--from-checkpoint")
           ->description("Record this command for the run in the folder, even one that has ended.");
-  return [options, adopts] {
+  const auto sources = std::make_shared<std::vector<std::string>>();
+  command
+      .add_option("--source", *sources,
+                  "Go back to the checkpoint of this name, on each of the run's disks. Or begin a "
+                  "new run from the checkpoint in this folder, such as an archive or a copy.")
+      ->type_name("NAME|FOLDER")
+      ->allow_extra_args(false)
+      ->needs("--from-checkpoint");
+  return [options, adopts, sources] {
     name_the_run(options->job);
     check_and_complete(*options);
     launch::find_program(options->job.program.front());  // Before a typo is in the record.
-    create_run(options->job, adopts->count() > 0);
+    create_run(options->job, adopts->count() > 0, *sources);
     return 0;
   };
 }

@@ -4,6 +4,7 @@
 #include <asio/ip/host_name.hpp>
 #include <csignal>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "bootstrap/admin.hpp"
@@ -91,6 +92,11 @@ std::string describe_job(const StatusOptions& options,
   if (const auto attempt = bootstrap::AttemptNote::read(mailbox)) {
     advice.run = attempt->name;
     advice.attempt = attempt->number;
+  }
+  if (std::time_t written = 0;
+      std::istringstream(mailbox.read(Mailbox::kNewestOnDisk).value_or("")) >> written) {
+    advice.age_on_disk =
+        std::chrono::seconds(std::max<std::time_t>(std::time(nullptr) - written, 0));
   }
   // A shared state folder may lead to no launcher here.
   if (advice.attempt != 0 || !directions.attempt_of.empty())

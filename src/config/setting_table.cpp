@@ -267,6 +267,14 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.disk_interval = parse_time(text); }},
     {"disk-timeout", "600s", "How long a disk may take to write or read a rank's checkpoint.",
      [](Settings& into, Text text) { into.disk_timeout = parse_time(text); }},
+    {"keep", "2", "How many older checkpoints the disks keep, and the archive at least one.",
+     [](Settings& into, Text text) { into.keep = parse_count(text); }},
+    {"keep-interval", "3600s", "The least time from one kept checkpoint to the next.",
+     [](Settings& into, Text text) { into.keep_interval = parse_time(text); }},
+    {"archive", "", "A folder that all machines share, to which checkpoints on `disk` are copied.",
+     [](Settings& into, Text text) { into.archive = text; }},
+    {"archive-interval", "3600s", "The least time from one archived checkpoint to the next.",
+     [](Settings& into, Text text) { into.archive_interval = parse_time(text); }},
     // Gains a way to go on after losing half of a run's disks, and no speed. Off because those may
     // hold a newer checkpoint, or a job that still runs. Turn it on for one start, once they are
     // gone for good. See journal/decisions/checkpoints-on-disk.md.

@@ -52,6 +52,10 @@ struct Settings {
   Duration disk_interval{};
   Duration disk_timeout{};
   bool lost_disks = false;
+  std::size_t keep = 0;
+  Duration keep_interval{};
+  std::filesystem::path archive;
+  Duration archive_interval{};
   int stop_signal = 0;
   Placement racks;
   Placement machines;  // Only with checkpoints. Unless it is given, a JobConfig fills it in.

@@ -227,6 +227,8 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
   text += fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
   if (advice.standby) text += standby_text(*advice.standby);
   text += spares_text(diagnosis) + checkpoint_text(diagnosis);
+  if (advice.age_on_disk)
+    text += fmt::format("{:12}saved {:.0f} s ago\n", "On disk", seconds(*advice.age_on_disk));
   if (diagnosis.replay) text += section("Replay", describe(*diagnosis.replay), std::identity());
   text += fmt::format("{:12}{}", "Answers", counted(diagnosis.answered, "node"));
   if (diagnosis.recovering > 0) text += fmt::format(", {} in a recovery", diagnosis.recovering);
@@ -286,6 +288,7 @@ std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
     all["standby"] = {{"ready", it->ready}, {"missing", it->missing}, {"stand_ins", it->stand_ins}};
   if (diagnosis.checkpoint_age)
     all["seconds_since_checkpoint"] = seconds(*diagnosis.checkpoint_age);
+  if (advice.age_on_disk) all["seconds_since_checkpoint_on_disk"] = seconds(*advice.age_on_disk);
   if (diagnosis.behind) all["seconds_behind"] = seconds(*diagnosis.behind);
   if (diagnosis.replay) all["replay"] = replay_json(*diagnosis.replay);
   if (diagnosis.link_conflicts) all["link_conflicts"] = *diagnosis.link_conflicts;

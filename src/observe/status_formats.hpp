@@ -12,7 +12,8 @@ struct RunAdvice {
   std::string run;                                                // Empty before it has begun.
   std::function<std::string(const std::string& host)> on_return;  // What brings its nodes back.
   std::optional<StandbyReport> standby = {};
-  std::uint64_t attempt = 0;  // Of a named run.
+  std::uint64_t attempt = 0;                 // Of a named run.
+  std::optional<Duration> age_on_disk = {};  // Of the newest confirmed checkpoint.
 };
 
 std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice);

@@ -61,6 +61,8 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
     }
     if (settings.stop_signal != 0)
       throw std::invalid_argument("stop-signal: only a job with checkpoints on `disk` can stop so");
+    if (!settings.archive.empty())
+      throw std::invalid_argument("archive: only a job with checkpoints on `disk` has one");
     return {.racks = settings.racks,
             .near_partners = settings.near_partners,
             .timing = timing,
@@ -71,39 +73,49 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
     throw std::invalid_argument("checkpoints: `disk` needs the setting `checkpoint-folder`");
   if (settings.stop_signal != 0) listen_for(settings.stop_signal);
   if (!launcher.read(Mailbox::kSavesToDisk)) launcher.leave(Mailbox::kSavesToDisk);
-  return {.racks = settings.racks,
-          .timing = timing,
-          // The program may change its working directory later.
-          .folder = std::filesystem::absolute(settings.checkpoint_folder),
-          .disk_interval = settings.disk_interval,
-          .disk_timeout = settings.disk_timeout,
-          .lost_disks = settings.lost_disks || named.lost_disks,
-          .named_run = named.run,
-          .attempt = {named.number, named.nonce},
-          .idle = idle_disks_of(settings),
-          .on_disk_progress =
-              [folder = settings.mailbox] {
-                const auto now = Time::clock::now().time_since_epoch().count();
-                Mailbox(folder).rewrite(Mailbox::kDiskProgress, std::to_string(now), 0);
-              },
-          .on_record =
-              [folder = named.run != 0 ? settings.mailbox : "",
-               note = Mailbox::record(settings.process)](const storage::Stamp& record) {
-                Mailbox(folder).rewrite(note, base::to_printable(record), Mailbox::kRoomForRecord);
-              },
-          .is_asked_to_stop =
-              [folder = settings.mailbox] {
-                return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);
-              },
-          .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); },
-          .launcher_knows_of_one = knows_of_one,
-          .on_restored = on_restored,
-          .leave_to_next_attempt =
-              [folder = named.run != 0 ? settings.mailbox : ""](std::string_view why) {
-                bootstrap::AttemptNote::leave_to_the_next(
-                    Mailbox(folder),
-                    "its ranks cannot restore where they now are: " + std::string(why));
-              }};
+  return {
+      .racks = settings.racks,
+      .timing = timing,
+      // The program may change its working directory later.
+      .folder = std::filesystem::absolute(settings.checkpoint_folder),
+      .disk_interval = settings.disk_interval,
+      .disk_timeout = settings.disk_timeout,
+      .lost_disks = settings.lost_disks || named.lost_disks,
+      .keep = settings.keep,
+      .keep_interval = settings.keep_interval,
+      .archive = settings.archive.empty() ? "" : std::filesystem::absolute(settings.archive),
+      .archive_interval = settings.archive_interval,
+      .named_run = named.run,
+      .attempt = {named.number, named.nonce},
+      .idle = idle_disks_of(settings),
+      .on_disk_progress =
+          [folder = settings.mailbox] {
+            const auto now = Time::clock::now().time_since_epoch().count();
+            Mailbox(folder).rewrite(Mailbox::kDiskProgress, std::to_string(now), 0);
+          },
+      .on_record =
+          [folder = named.run != 0 ? settings.mailbox : "",
+           note = Mailbox::record(settings.process)](const storage::Stamp& record) {
+            Mailbox(folder).rewrite(note, base::to_printable(record), Mailbox::kRoomForRecord);
+          },
+      .on_confirmed =
+          [folder = settings.mailbox](std::time_t written) {
+            Mailbox(folder).rewrite(Mailbox::kNewestOnDisk, std::to_string(written), 0);
+          },
+      .is_asked_to_stop =
+          [folder = settings.mailbox] {
+            return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);
+          },
+      .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); },
+      .log_warning = [log = config::Log(settings)](std::string_view line) { log.warning(line); },
+      .launcher_knows_of_one = knows_of_one,
+      .on_restored = on_restored,
+      .leave_to_next_attempt =
+          [folder = named.run != 0 ? settings.mailbox : ""](std::string_view why) {
+            bootstrap::AttemptNote::leave_to_the_next(
+                Mailbox(folder),
+                "its ranks cannot restore where they now are: " + std::string(why));
+          }};
 }
 
 }  // namespace gridcast::runtime

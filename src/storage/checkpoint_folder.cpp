@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/random.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -13,12 +12,12 @@
 #include "os/descriptor.hpp"
 #include "storage/anchors.hpp"
 #include "storage/attempt_table.hpp"
+#include "storage/kept_checkpoints.hpp"
 #include "storage/stored_file.hpp"
 
 namespace gridcast::storage {
 namespace {
 
-namespace fs = std::filesystem;
 using Name = OpenFolder::Name;
 
 constexpr std::string_view kDisk = "disk";
@@ -181,12 +180,6 @@ void remove(const OpenFolder& files, const Name& entry, const Stamp& now) {
 
 }  // namespace
 
-std::uint64_t random_name() {
-  std::uint64_t name = 0;
-  while (name == 0) os::checked(::getentropy(&name, sizeof name), "getentropy");
-  return name;
-}
-
 Name CheckpointFolder::file_of(const Stamp& record) { return name_of(kRecord, record); }
 
 Name CheckpointFolder::folder_of(const Stamp& checkpoint) {
@@ -195,6 +188,22 @@ Name CheckpointFolder::folder_of(const Stamp& checkpoint) {
 
 Name CheckpointFolder::file_of(const PartId& part, bool is_copy) {
   return folder_of(part.checkpoint) / fmt::format("{}{}{}", kPart, part.rank, is_copy ? kCopy : "");
+}
+
+std::optional<Stamp> CheckpointFolder::checkpoint_in(std::string_view name) {
+  return stamp_in(name, kCheckpoint);
+}
+
+std::set<std::uint64_t> CheckpointFolder::ranks_among(const std::vector<std::string>& names) {
+  std::set<std::uint64_t> ranks;
+  for (std::string_view name : names) {
+    if (std::uint64_t rank = 0; take(name, kPart, rank, 10)) ranks.insert(rank);
+  }
+  return ranks;
+}
+
+std::uint64_t CheckpointFolder::run_in(std::string_view name, std::string_view prefix) {
+  return hexadecimal_in(name, prefix);
 }
 
 void Listing::add_to(Votes& votes) const {
@@ -328,6 +337,22 @@ DiskRecord CheckpointFolder::read_record(const Stamp& stamp) const {
   return read_stamped<DiskRecord>(files_, kRecord, stamp);
 }
 
+std::vector<DiskRecord> CheckpointFolder::read_records() const {
+  std::set<Stamp> stamps;
+  for (const std::string& name : files_.names_in()) {
+    if (const std::optional<Stamp> stamp = stamp_in(name, kRecord)) stamps.insert(*stamp);
+  }
+  std::vector<DiskRecord> records;
+  for (const Stamp& stamp : stamps) {
+    try {
+      records.push_back(read_record(stamp));
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+  }
+  return records;
+}
+
 RunRecord CheckpointFolder::read_run_record(const Stamp& stamp) const {
   auto record = read_stamped<RunRecord>(files_, kRunRecord, stamp);
   if (stamp.call > static_cast<std::uint64_t>(RunState::finished))
@@ -348,11 +373,7 @@ bool CheckpointFolder::has_part(const PartId& part, bool is_copy) const {
 }
 
 std::set<std::uint64_t> CheckpointFolder::ranks_in(const Stamp& checkpoint) const {
-  std::set<std::uint64_t> ranks;
-  for (std::string_view name : names_in_checkpoint(files_, folder_of(checkpoint))) {
-    if (std::uint64_t rank = 0; take(name, kPart, rank, 10)) ranks.insert(rank);
-  }
-  return ranks;
+  return ranks_among(names_in_checkpoint(files_, folder_of(checkpoint)));
 }
 
 PartList CheckpointFolder::list_parts() const {
@@ -375,11 +396,7 @@ std::int64_t CheckpointFolder::time_of_claim(const AttemptId& attempt) const {
 }
 
 void CheckpointFolder::make_disk() const {
-  for (fs::path above = fs::canonical(path()); above.has_relative_path();) {
-    above = above.parent_path();
-    if (::access(above.c_str(), R_OK | W_OK) != 0) break;  // We made nothing there.
-    OpenFolder(above).sync();
-  }
+  files_.sync_those_above();
   propose_name(files_, kDisk, random_name());
 }
 
@@ -401,6 +418,10 @@ Listing CheckpointFolder::require_newest(std::uint64_t run, const AttemptId& att
 }
 
 Listing CheckpointFolder::claim(std::uint64_t run, const AttemptId& attempt) const {
+  return with_room(files_, run, [&] { return claim_once(run, attempt); });
+}
+
+Listing CheckpointFolder::claim_once(std::uint64_t run, const AttemptId& attempt) const {
   files_.make();
   const Listing before = require_newest(run, attempt);
   if (before.disk == 0) make_disk();
@@ -433,16 +454,39 @@ void CheckpointFolder::note_founding(std::uint64_t run, const AttemptId& attempt
 void CheckpointFolder::write_part(const PartId& part, bool is_copy,
                                   std::span<const std::byte> image,
                                   const OnProgress& on_progress) const {
-  files_.make_folder(folder_of(part.checkpoint));
-  write_stored_file(files_, file_of(part, is_copy), base::encode(part), image, on_progress);
+  with_room(files_, part.run, [&] {
+    files_.make_folder(folder_of(part.checkpoint));
+    write_stored_file(files_, file_of(part, is_copy), base::encode(part), image, on_progress);
+  });
   files_.sync(folder_of(part.checkpoint));
   files_.sync();
 }
 
+void CheckpointFolder::keep_parts(std::span<const std::pair<PartId, bool>> parts) const {
+  if (parts.empty()) return;
+  const PartId& first = parts.front().first;
+  const KeptCheckpoints kept(files_, first.run);
+  const Name partial = kept.partial_folder_of(first.checkpoint);
+  try {
+    with_room(files_, first.run, [&] {
+      kept.begin(first.checkpoint);
+      for (const auto& [part, is_copy] : parts)
+        link_or_copy(files_, file_of(part, is_copy), partial / file_of(part, is_copy).filename());
+      files_.sync(partial);
+    });
+  } catch (const std::system_error& error) {
+    // Another rank that lacks room may have removed it.
+    if (!is_lack_of_room(error) && error.code().value() != ENOENT) throw;
+  } catch (const std::runtime_error&) {
+    return;  // A part has gone. The next poll finds that, and the checkpoint is written again.
+  }
+}
+
 void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
-                                   std::span<const std::byte> header, DiskName disk) const {
+                                   std::span<const std::byte> header, DiskName disk,
+                                   const AttemptId& writer) const {
   const auto require_right = [&] {
-    if (require_newest(run, stamp.attempt).disk != disk)
+    if (require_newest(run, std::max(stamp.attempt, writer)).disk != disk)
       throw std::runtime_error(path().string() + " was emptied or replaced during a save");
   };
   for (const std::string_view ending : {std::string_view(), kCopy}) {
@@ -466,10 +510,12 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
   require_right();
 }
 
-void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) const {
+void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk,
+                                    const AttemptId& writer) const {
   base::Bytes header = base::encode(record);
   if (record.names.empty()) header.pop_back();
-  write_twice(kRecord, record.run, record.stamp, header, disk);
+  with_room(files_, record.run,
+            [&] { write_twice(kRecord, record.run, record.stamp, header, disk, writer); });
   touch_lasting_files();
 }
 
@@ -478,7 +524,8 @@ void CheckpointFolder::write_record_if_missing(const DiskRecord& record, DiskNam
 }
 
 void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) const {
-  write_twice(kRunRecord, record.run, record.stamp, base::encode(record), disk);
+  with_room(files_, record.run,
+            [&] { write_twice(kRunRecord, record.run, record.stamp, base::encode(record), disk); });
   for (const std::string& name : files_.names_in()) {
     for (const std::string_view kind : {kRunRecord, kProvisional, kPause}) {
       if (stamp_in(name, kind).value_or(record.stamp) < record.stamp) files_.unlink(name);
@@ -545,7 +592,7 @@ void CheckpointFolder::prove_writable() const {
   if (found.disk == 0) make_disk();
   const Name draft = temporary_name(after_all_of(found.newest_claim));
   try {
-    write_stored_file(files_, draft, {}, {});
+    with_room(files_, found.run, [&] { write_stored_file(files_, draft, {}, {}); });
   } catch (const std::system_error& error) {
     files_.unlink(draft);
     throw std::system_error(error.code(), "cannot write in " + path().string());
@@ -591,6 +638,10 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
       remove(files_, name, confirmed.stamp);
     }
   }
+  const KeptCheckpoints kept(files_, confirmed.run);
+  if (confirmed.checkpoint)
+    kept.complete(*confirmed.checkpoint, CheckpointDescription::of(confirmed));
+  kept.remove_partial_before(confirmed.stamp, confirmed.checkpoint);
 }
 
 void CheckpointFolder::make_room_for(const Stamp& next, const DiskRecord& confirmed) const {
@@ -606,6 +657,7 @@ void CheckpointFolder::make_room_for(const Stamp& next, const DiskRecord& confir
 
 void CheckpointFolder::remove_checkpoint(const Stamp& never_recorded) const {
   remove(files_, folder_of(never_recorded), never_recorded);
+  KeptCheckpoints(files_, list().run).remove_partial(never_recorded);
 }
 
 }  // namespace gridcast::storage

@@ -65,6 +65,10 @@ class CheckpointFolder {
   static OpenFolder::Name file_of(const Stamp& record);
   static OpenFolder::Name folder_of(const Stamp& checkpoint);
   static OpenFolder::Name file_of(const PartId& part, bool is_copy = false);
+  // The other way round. A name that is not such gives nothing, or 0.
+  static std::optional<Stamp> checkpoint_in(std::string_view name);
+  static std::set<std::uint64_t> ranks_among(const std::vector<std::string>& names);
+  static std::uint64_t run_in(std::string_view name, std::string_view prefix);
 
   // These change nothing. A folder that does not exist is empty.
   Listing list() const;
@@ -73,6 +77,7 @@ class CheckpointFolder {
   Listing require_run(std::uint64_t run) const;  // Like list(), but throws if it holds another.
   // Each tries the file and then its copy. What it throws follows the file's name.
   DiskRecord read_record(const Stamp& stamp) const;
+  std::vector<DiskRecord> read_records() const;  // All that can be read, the oldest first.
   RunRecord read_run_record(const Stamp& stamp) const;
   base::Bytes read_part(const PartId& part) const;
   bool has_part(const PartId& part, bool is_copy) const;  // By its name alone.
@@ -85,7 +90,7 @@ class CheckpointFolder {
   // In bytes, if it is like the largest here.
   std::uintmax_t room_for_next_checkpoint(const OnProgress& on_progress = {}) const;
 
-  // These return once what they made is synced.
+  // These return once what they made is synced. Kept checkpoints give way if they lack room.
   //
   // Makes the folder and its name if need be. Throws if a newer attempt has a claim here, or
   // another run. A copy takes a name of its own. The listing is from after the claim.
@@ -95,8 +100,11 @@ class CheckpointFolder {
   // After a claim.
   void write_part(const PartId& part, bool is_copy, std::span<const std::byte> image,
                   const OnProgress& on_progress = {}) const;
-  // Throws unless no newer attempt has a claim even afterwards, and this is still that disk.
-  void write_record(const DiskRecord& record, DiskName disk) const;
+  // After write_part(). It does nothing if there is no room. See kept_checkpoints.hpp.
+  void keep_parts(std::span<const std::pair<PartId, bool /*is_copy*/>> parts) const;
+  // Throws unless no newer attempt than the record's, or the `writer`, has a claim even afterwards,
+  // and this is still that disk.
+  void write_record(const DiskRecord& record, DiskName disk, const AttemptId& writer = {}) const;
   void write_record_if_missing(const DiskRecord& record, DiskName disk) const;
   // Likewise. It then removes the older ones, and older attempts' pauses.
   void write_run_record(const RunRecord& record, DiskName disk) const;
@@ -124,17 +132,17 @@ class CheckpointFolder {
   };
 
   void make_disk() const;
+  Listing claim_once(std::uint64_t run, const AttemptId& attempt) const;
   std::set<DiskName> originals_by(const DiskRecord& record) const;
   Copy add_what_the_record_shows(Listing& found) const;
   DiskName name_for_copy(const Stamp& record, std::uint64_t origin, const AttemptId& attempt) const;
   void rename_disk(const std::set<DiskName>& originals, DiskName own) const;
   void write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
-                   std::span<const std::byte> header, DiskName disk) const;
+                   std::span<const std::byte> header, DiskName disk,
+                   const AttemptId& writer = {}) const;
   Listing require_newest(std::uint64_t run, const AttemptId& attempt) const;
 
   OpenFolder files_;
 };
-
-std::uint64_t random_name();  // Never 0.
 
 }  // namespace gridcast::storage

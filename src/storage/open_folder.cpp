@@ -68,6 +68,10 @@ bool OpenFolder::rename(const Name& from, const Name& to) const {
   return is_held() && ::renameat(held_.get(), from.c_str(), held_.get(), to.c_str()) == 0;
 }
 
+bool OpenFolder::link(const Name& from, const Name& to) const {
+  return is_held() && ::linkat(held_.get(), from.c_str(), held_.get(), to.c_str(), 0) == 0;
+}
+
 bool OpenFolder::unlink(const Name& file) const {
   return is_held() && ::unlinkat(held_.get(), file.c_str(), 0) == 0;
 }
@@ -121,6 +125,14 @@ void OpenFolder::sync(const Name& folder) const {
   if (synced && (::fsync(synced.get()) == 0 || errno == EINVAL)) return;
   const int error = errno;
   fail(error, "write", path_of(folder));
+}
+
+void OpenFolder::sync_those_above() const {
+  for (fs::path above = fs::canonical(path()); above.has_relative_path();) {
+    above = above.parent_path();
+    if (::access(above.c_str(), R_OK | W_OK) != 0) break;  // We made nothing there.
+    OpenFolder(above).sync();
+  }
 }
 
 std::uintmax_t OpenFolder::available_bytes() const {

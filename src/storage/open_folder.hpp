@@ -31,6 +31,7 @@ class OpenFolder {
   os::Descriptor open(const Name& name, int flags) const;
   std::optional<struct stat> status(const Name& name) const;
   bool rename(const Name& from, const Name& to) const;
+  bool link(const Name& from, const Name& to) const;
   bool unlink(const Name& file) const;
   bool touch(const Name& name) const;
   void remove_all(const Name& name) const;  // It does what it can, and follows no link.
@@ -45,6 +46,7 @@ class OpenFolder {
   std::vector<std::string> names_in(
       const Name& folder = {}) const;  // Sorted. None if it is missing.
   void sync(const Name& folder = {}) const;
+  void sync_those_above() const;  // After make().
   std::uintmax_t available_bytes() const;
 
  private:

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/random.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <array>
 #include <bit>
+#include <memory>
 
 #include "base/checksum.hpp"
 #include "os/descriptor.hpp"
@@ -84,11 +87,34 @@ void read_all(const os::Descriptor& in, std::span<std::byte> bytes) {
   }
 }
 
+void read_at(const os::Descriptor& in, std::size_t offset, std::span<std::byte> bytes) try {
+  if (::lseek(in.get(), static_cast<off_t>(offset), SEEK_SET) < 0) fail_to_read();
+  read_all(in, bytes);
+} catch (const std::system_error& error) {
+  throw std::runtime_error(error.what());
+}
+
 base::Bytes read_checked(const os::Descriptor& in, std::size_t size, std::uint64_t checksum) {
   base::Bytes bytes(size);
   read_all(in, bytes);
   require_whole(base::checksum(bytes) == checksum);
   return bytes;
+}
+
+Envelope read_envelope(const os::Descriptor& in) {
+  struct stat status {};
+  if (!in || ::fstat(in.get(), &status) != 0) fail_to_read();
+  Envelope envelope;
+  read_all(in, std::as_writable_bytes(std::span(&envelope, 1)));
+  require_whole(envelope.magic == kMagic);
+  if (envelope.version != kVersion) {
+    throw std::runtime_error(
+        fmt::format("is of version {}, which needs a later release", envelope.version));
+  }
+  const auto size = static_cast<std::uint64_t>(status.st_size);
+  require_whole(envelope.header_size <= size && envelope.body_size <= size &&
+                sizeof envelope + envelope.header_size + envelope.body_size == size);
+  return envelope;
 }
 
 std::uint64_t birth_in(const struct statx& status) {
@@ -116,17 +142,23 @@ os::Descriptor create(const OpenFolder& folder, const OpenFolder::Name& name) {
   return out;
 }
 
+void write_envelope(const os::Descriptor& out, const std::filesystem::path& file,
+                    std::span<const std::byte> header, std::size_t body_size,
+                    std::uint64_t body_checksum) {
+  const Envelope envelope{.header_size = header.size(),
+                          .header_checksum = base::checksum(header),
+                          .body_size = body_size,
+                          .body_checksum = body_checksum};
+  write_at(out, 0, std::as_bytes(std::span(&envelope, 1)), file);
+}
+
 void fill(const os::Descriptor& out, const std::filesystem::path& file,
           std::span<const std::byte> header, std::span<const std::byte> body,
           const OnProgress& on_progress = {}) {
   // The envelope comes last, so that the disk is at work while the checksum is made.
   write_at(out, sizeof(Envelope), header, file);
   write_at(out, sizeof(Envelope) + header.size(), body, file, on_progress);
-  const Envelope envelope{.header_size = header.size(),
-                          .header_checksum = base::checksum(header),
-                          .body_size = body.size(),
-                          .body_checksum = base::checksum(body)};
-  write_at(out, 0, std::as_bytes(std::span(&envelope, 1)), file);
+  write_envelope(out, file, header, body.size(), base::checksum(body));
   if (on_progress) await_pieces(out, body.size(), file, on_progress);
   sync(out, file);
   if (on_progress) on_progress();
@@ -165,22 +197,80 @@ void write_sealed_file(const OpenFolder& folder, const OpenFolder::Name& name,
 
 StoredFile read_stored_file(const OpenFolder& folder, const OpenFolder::Name& name) {
   const os::Descriptor in = folder.open(name, O_RDONLY);
-  struct stat status {};
-  if (!in || ::fstat(in.get(), &status) != 0) fail_to_read();
+  const Envelope envelope = read_envelope(in);
   const std::optional<FileOrigin> origin = origin_of(in, folder, name);
   if (!origin) fail_to_read();
-  Envelope envelope;
-  read_all(in, std::as_writable_bytes(std::span(&envelope, 1)));
-  require_whole(envelope.magic == kMagic);
-  if (envelope.version != kVersion) {
-    throw std::runtime_error(
-        fmt::format("is of version {}, which needs a later release", envelope.version));
-  }
-  const auto size = static_cast<std::uint64_t>(status.st_size);
-  require_whole(envelope.header_size <= size && envelope.body_size <= size &&
-                sizeof envelope + envelope.header_size + envelope.body_size == size);
   return {read_checked(in, envelope.header_size, envelope.header_checksum),
           read_checked(in, envelope.body_size, envelope.body_checksum), *origin};
+}
+
+OpenStoredFile::OpenStoredFile(const OpenFolder& folder, const OpenFolder::Name& name) try
+    : in_(folder.open(name, O_RDONLY)) {
+  const Envelope envelope = read_envelope(in_);
+  header_ = read_checked(in_, envelope.header_size, envelope.header_checksum);
+  body_size_ = envelope.body_size;
+  body_checksum_ = envelope.body_checksum;
+} catch (const std::system_error& error) {
+  throw std::runtime_error(error.what());
+}
+
+base::Bytes OpenStoredFile::peek(std::size_t offset, std::size_t size) const {
+  require_whole(offset <= body_size_ && size <= body_size_ - offset);
+  base::Bytes bytes(size);
+  read_at(in_, sizeof(Envelope) + header_.size() + offset, bytes);
+  return bytes;
+}
+
+void OpenStoredFile::read_body(const std::function<void(std::span<const std::byte>)>& take) const {
+  constexpr std::size_t kFitsTheCache = std::size_t{512} << 10;
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> sum(XXH3_createState(),
+                                                                     XXH3_freeState);
+  if (!sum) throw std::bad_alloc();
+  XXH3_64bits_reset(sum.get());
+  base::Bytes room(std::min(body_size_, kFitsTheCache));
+  for (std::size_t offset = 0; offset < body_size_; offset += room.size()) {
+    const auto piece = std::span(room).first(std::min(room.size(), body_size_ - offset));
+    read_at(in_, sizeof(Envelope) + header_.size() + offset, piece);
+    XXH3_64bits_update(sum.get(), piece.data(), piece.size());
+    take(piece);
+  }
+  require_whole(XXH3_64bits_digest(sum.get()) == body_checksum_);
+}
+
+void OpenStoredFile::copy_to(const OpenFolder& folder, const OpenFolder::Name& name,
+                             std::span<const std::byte> header) const {
+  if (header.empty()) header = header_;
+  const std::filesystem::path file = folder.path_of(name);
+  const os::Descriptor out = create(folder, name);
+  write_at(out, sizeof(Envelope), header, file);
+  std::size_t offset = sizeof(Envelope) + header.size();
+  read_body([&](std::span<const std::byte> piece) {
+    write_at(out, offset, piece, file);
+    offset += piece.size();
+  });
+  write_envelope(out, file, header, body_size_, body_checksum_);
+  if (struct stat status{}; ::fstat(in_.get(), &status) == 0)
+    ::futimens(out.get(), std::array{status.st_atim, status.st_mtim}.data());
+  sync(out, file);
+}
+
+void replace_file(const OpenFolder& folder, const OpenFolder::Name& name,
+                  const std::function<void(const OpenFolder::Name&)>& write) {
+  const auto draft = name.parent_path() / fmt::format("{}{:016x}", kDraftPrefix, random_name());
+  try {
+    write(draft);
+    const int error = folder.rename(draft, name) ? 0 : errno;
+    require_written(error, folder.path_of(name));
+  } catch (const std::runtime_error&) {
+    folder.unlink(draft);
+    throw;
+  }
+}
+
+std::uint64_t random_name() {
+  std::uint64_t name = 0;
+  while (name == 0) os::checked(::getentropy(&name, sizeof name), "getentropy");
+  return name;
 }
 
 }  // namespace gridcast::storage

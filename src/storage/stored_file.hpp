@@ -42,4 +42,34 @@ void write_sealed_file(const OpenFolder& folder, const OpenFolder::Name& name,
 // Throws std::runtime_error, whose text follows the file's name: "is damaged".
 StoredFile read_stored_file(const OpenFolder& folder, const OpenFolder::Name& name);
 
+// For one that is too long to be held in memory. What it throws of its own file is a plain
+// std::runtime_error, as above.
+class OpenStoredFile {
+ public:
+  OpenStoredFile(const OpenFolder& folder, const OpenFolder::Name& name);
+
+  const base::Bytes& header() const { return header_; }
+  std::size_t body_size() const { return body_size_; }
+  base::Bytes peek(std::size_t offset, std::size_t size) const;  // Into the body, with no check.
+  // In pieces. It throws after the last if they are not what was written.
+  void read_body(const std::function<void(std::span<const std::byte>)>& take) const;
+  // Like write_stored_file(), with this header or its own. The copy has the same time.
+  void copy_to(const OpenFolder& folder, const OpenFolder::Name& name,
+               std::span<const std::byte> header = {}) const;
+
+ private:
+  os::Descriptor in_;
+  base::Bytes header_;
+  std::size_t body_size_ = 0;
+  std::uint64_t body_checksum_ = 0;
+};
+
+// `write` makes a file under a draft's name, which then takes the place of `name`. That renaming is
+// not synced.
+inline constexpr std::string_view kDraftPrefix = "draft-";
+void replace_file(const OpenFolder& folder, const OpenFolder::Name& name,
+                  const std::function<void(const OpenFolder::Name&)>& write);
+
+std::uint64_t random_name();  // Never 0.
+
 }  // namespace gridcast::storage

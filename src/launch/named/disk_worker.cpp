@@ -5,6 +5,7 @@
 
 #include "launch/input/input_mark.hpp"
 #include "os/kernel_counters.hpp"
+#include "storage/kept_checkpoints.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -26,7 +27,9 @@ void require_room(const CheckpointFolder& folder, std::optional<std::uintmax_t>&
                   const storage::OnProgress& on_progress = {}) {
   const auto is_short = [&] { return folder.files().available_bytes() < needed; };
   if (!needed || is_short()) needed = folder.room_for_next_checkpoint(on_progress);
-  if (is_short())
+  if (!is_short()) return;
+  const storage::KeptCheckpoints kept(folder.files(), folder.list().run);
+  if (kept.dispensable_bytes() + folder.files().available_bytes() < needed)
     throw std::runtime_error(folder.path().string() + " has no room for the next checkpoint");
 }
 

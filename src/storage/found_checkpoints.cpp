@@ -1,0 +1,320 @@
+#include "storage/found_checkpoints.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace gridcast::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = FoundCheckpoint::Kind;
+
+// What the folder of this name holds, if it is one of KeptCheckpoints.
+std::optional<Kind> kind_within(std::string_view name) {
+  if (CheckpointFolder::run_in(name, KeptCheckpoints::kOnADisk) != 0) return Kind::kept;
+  if (CheckpointFolder::run_in(name, KeptCheckpoints::kInAnArchive) != 0) return Kind::archived;
+  return std::nullopt;
+}
+
+Kind kind_of_folder(const fs::path& checkpoint) {
+  return kind_within(fs::canonical(checkpoint).parent_path().filename().string())
+      .value_or(Kind::copied);
+}
+
+// One disk may describe a checkpoint of which another only has parts, so parts are sought last.
+class Search {
+ public:
+  void look_in(const fs::path& given) {
+    const OpenFolder files(given);
+    if (!files.has({})) throw std::invalid_argument(given.string() + " is no folder");
+    if (const auto description = CheckpointDescription::read(files, {})) {
+      note(*description, kind_of_folder(given));
+      folders_.push_back({given, description->checkpoint});
+    } else if (const auto kind = kind_within(fs::canonical(given).filename().string())) {
+      look_among_kept(given, *kind);
+    } else {
+      look_at_disk(given);
+    }
+  }
+
+  std::vector<FoundCheckpoint> finish() {
+    std::vector<FoundCheckpoint> all;
+    for (auto& [key, checkpoint] : found_ | std::views::reverse) {
+      if (key.second == newest_[key.first].second) checkpoint.kinds.insert(Kind::newest);
+      if (checkpoint.kinds.empty()) continue;  // Only a disk that is behind has it as its newest.
+      std::map<std::uint64_t, std::uintmax_t> sizes;
+      for (const Folder& folder : folders_) {
+        if (folder.checkpoint == key.second) add_parts(checkpoint, folder, sizes);
+      }
+      for (const auto& [rank, size] : sizes) checkpoint.bytes += size;
+      all.push_back(std::move(checkpoint));
+    }
+    // After going back, a run's newest is not its last.
+    std::ranges::stable_partition(all,
+                                  [](const auto& it) { return it.kinds.contains(Kind::newest); });
+    return all;
+  }
+
+ private:
+  struct Folder {
+    fs::path path;
+    Stamp checkpoint;
+  };
+
+  void note(const CheckpointDescription& description, std::optional<Kind> kind) {
+    FoundCheckpoint& checkpoint = found_[{description.run, description.checkpoint}];
+    if (checkpoint.kinds.empty()) checkpoint.description = description;
+    if (kind) checkpoint.kinds.insert(*kind);
+  }
+
+  void look_at_disk(const fs::path& given) {
+    const CheckpointFolder disk(given);
+    if (const std::optional<DiskRecord> record = newest_record_in(disk);
+        record && record->checkpoint) {
+      note(CheckpointDescription::of(*record), {});
+      newest_[record->run] = std::max(newest_[record->run], {record->stamp, *record->checkpoint});
+    }
+    for (const std::string& name : disk.files().names_in()) {
+      if (const auto stamp = CheckpointFolder::checkpoint_in(name))
+        folders_.push_back({given / name, *stamp});
+      const std::optional<Kind> kind = kind_within(name);
+      if (kind && fs::is_directory(given / name)) look_among_kept(given / name, *kind);
+    }
+  }
+
+  // A live run may replace it between the listing and the reading. A damaged one hides no others.
+  static std::optional<DiskRecord> newest_record_in(const CheckpointFolder& disk) {
+    for (Stamp tried, stamp; (stamp = disk.list().newest_record) != tried; tried = stamp) {
+      try {
+        return disk.read_record(stamp);
+      } catch (const std::runtime_error&) {
+        continue;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void look_among_kept(const fs::path& home, Kind kind) {
+    const OpenFolder files(home);
+    for (const std::string& name : files.names_in()) {
+      const bool is_partial = name.starts_with(KeptCheckpoints::kPartial);
+      const std::optional<Stamp> stamp = CheckpointFolder::checkpoint_in(
+          std::string_view(name).substr(is_partial ? KeptCheckpoints::kPartial.size() : 0));
+      if (!stamp) continue;
+      folders_.push_back({home / name, *stamp});
+      if (is_partial) continue;
+      if (const auto description = CheckpointDescription::read(files, name))
+        note(*description, kind);
+    }
+  }
+
+  static void add_parts(FoundCheckpoint& checkpoint, const Folder& folder,
+                        std::map<std::uint64_t, std::uintmax_t>& sizes) try {
+    const OpenFolder files(folder.path);
+    FoundCheckpoint::Place place{folder.path, {}};
+    for (const std::string& name : files.names_in()) {
+      checkpoint.is_held = checkpoint.is_held || name == KeptCheckpoints::kHeld;
+      for (const std::uint64_t rank : CheckpointFolder::ranks_among({name})) {
+        const std::optional<struct stat> status = files.status(name);
+        if (!status || rank >= checkpoint.description.ranks) continue;
+        place.ranks.insert(rank);
+        sizes[rank] = status->st_size;
+        if (checkpoint.saved_at == 0 || status->st_mtime < checkpoint.saved_at)
+          checkpoint.saved_at = status->st_mtime;
+      }
+    }
+    checkpoint.places.push_back(std::move(place));
+  } catch (const std::system_error&) {
+    return;  // Other folders may have all that is in it.
+  }
+
+  std::map<std::pair<std::uint64_t, Stamp>, FoundCheckpoint> found_;  // By run and stamp.
+  std::map<std::uint64_t, std::pair<Stamp, Stamp>> newest_;  // By run: a record, and what it names.
+  std::vector<Folder> folders_;
+};
+
+std::vector<std::uint64_t> ranks_outside(const std::set<std::uint64_t>& here, std::uint64_t ranks) {
+  std::vector<std::uint64_t> missing;
+  for (std::uint64_t rank = 0; rank < ranks; ++rank) {
+    if (!here.contains(rank)) missing.push_back(rank);
+  }
+  return missing;
+}
+
+}  // namespace
+
+std::vector<std::uint64_t> FoundCheckpoint::missing_ranks() const {
+  std::set<std::uint64_t> here;
+  for (const Place& place : places) here.insert(place.ranks.begin(), place.ranks.end());
+  return ranks_outside(here, description.ranks);
+}
+
+std::vector<fs::path> FoundCheckpoint::files_of(std::uint64_t rank) const {
+  std::vector<fs::path> files;
+  for (const Place& place : places) {
+    if (!place.ranks.contains(rank)) continue;
+    for (const bool is_copy : {false, true}) {
+      fs::path file = place.folder / CheckpointFolder::file_of({.rank = rank}, is_copy).filename();
+      if (std::error_code error; fs::exists(file, error) || error) files.push_back(std::move(file));
+    }
+  }
+  return files;
+}
+
+OpenStoredFile FoundCheckpoint::open(const fs::path& file, std::uint64_t rank) const {
+  OpenStoredFile part(OpenFolder(file.parent_path()), file.filename());
+  if (base::decode<PartId>(part.header()) != PartId{description.run, description.checkpoint, rank})
+    throw std::runtime_error("is of another rank or checkpoint");
+  return part;
+}
+
+std::vector<FoundCheckpoint> find_checkpoints(const std::vector<fs::path>& folders) {
+  Search search;
+  for (const fs::path& folder : folders) search.look_in(folder);
+  return search.finish();
+}
+
+FoundCheckpoint choose_checkpoint(const std::vector<fs::path>& folders, std::string_view name) {
+  std::vector<FoundCheckpoint> found = find_checkpoints(folders);
+  std::erase_if(found,
+                [&](const FoundCheckpoint& it) { return !name.empty() && it.name() != name; });
+  const std::string where = folders.size() == 1 ? folders.front().string() : "those folders";
+  if (found.empty()) {
+    throw std::invalid_argument(
+        fmt::format("there is no {} in {}", name.empty() ? "checkpoint" : name, where));
+  }
+  const auto run_of = [](const FoundCheckpoint& it) { return it.description.run; };
+  if (std::ranges::count(found, run_of(found.front()), run_of) != std::ssize(found)) {
+    throw std::invalid_argument(fmt::format(
+        "there are checkpoints of several runs in {}. Name the folder of one, which `gridcast "
+        "checkpoints` shows",
+        where));
+  }
+  return std::move(found.front());
+}
+
+OpenCheckpoint::OpenCheckpoint(const std::vector<fs::path>& folders, FoundCheckpoint found,
+                               bool may_take_next)
+    : found_(std::move(found)) {
+  constexpr int kMostTries = 100;
+  const bool follows = may_take_next && found_.kinds.contains(Kind::newest);
+  for (int tries = 1; !open_files() && tries < kMostTries; ++tries) {
+    std::vector<FoundCheckpoint> now = find_checkpoints(folders);
+    const auto same = std::ranges::find_if(now, [&](const FoundCheckpoint& it) {
+      return it.description.run == found_.description.run &&
+             (follows ? it.kinds.contains(Kind::newest) : it.name() == found_.name());
+    });
+    if (same == now.end()) throw std::runtime_error(found_.name() + " has just been removed");
+    if (same->places == found_.places) return;
+    found_ = std::move(*same);
+  }
+}
+
+// Returns whether each rank has one.
+bool OpenCheckpoint::open_files() {
+  files_.clear();
+  bool has_all = true;
+  for (std::uint64_t rank = 0; rank < found_.description.ranks; ++rank) {
+    bool has_one = false;
+    for (const fs::path& path : found_.files_of(rank)) {
+      File& file = files_[rank].emplace_back(File{path, {}, {}});
+      try {
+        file.open = found_.open(path, rank);
+        has_one = true;
+      } catch (const std::runtime_error& error) {
+        file.flaw = error.what();
+        if (!OpenFolder(path.parent_path()).status(path.filename())) files_[rank].pop_back();
+      }
+    }
+    has_all = has_all && has_one;
+  }
+  std::erase_if(files_, [](const auto& it) { return it.second.empty(); });
+  return has_all;
+}
+
+std::vector<std::string> OpenCheckpoint::flaws() const {
+  std::vector<std::string> lines;
+  for (const auto& [rank, files] : files_) {
+    for (const File& file : files) {
+      try {
+        if (!file.open) throw std::runtime_error(file.flaw);
+        file.open->read_body([](std::span<const std::byte> /*piece*/) {});
+      } catch (const std::runtime_error& error) {
+        lines.push_back(fmt::format("{} {}", file.path.string(), error.what()));
+      }
+    }
+  }
+  return lines;
+}
+
+void OpenCheckpoint::use_part(std::uint64_t rank,
+                              const std::function<void(const OpenStoredFile&)>& use) const {
+  std::string flaw = "no file of it is here";
+  const auto files = files_.find(rank);
+  for (const File& file : files == files_.end() ? std::span<const File>() : files->second) {
+    try {
+      if (!file.open) throw std::runtime_error(file.flaw);
+      return use(*file.open);
+    } catch (const std::system_error&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      flaw = fmt::format("{} {}", file.path.string(), error.what());
+    }
+  }
+  throw std::runtime_error(
+      fmt::format("rank {}'s part of {} is not whole: {}", rank, found_.name(), flaw));
+}
+
+void OpenCheckpoint::copy_parts(const OpenFolder& files, const OpenFolder::Name& folder,
+                                const CheckpointDescription& as) const {
+  for (const std::uint64_t rank : files_ | std::views::keys) {
+    const PartId id{as.run, as.checkpoint, rank};
+    use_part(rank, [&](const OpenStoredFile& part) {
+      replace_file(
+          files, folder / CheckpointFolder::file_of(id).filename(),
+          [&](const OpenFolder::Name& draft) { part.copy_to(files, draft, base::encode(id)); });
+    });
+  }
+  files.sync(folder);
+}
+
+// The description comes first, so that a copy that is cut short shows what it lacks.
+std::vector<std::uint64_t> OpenCheckpoint::copy_out(const fs::path& folder) const {
+  const CheckpointDescription& description = found_.description;
+  const OpenFolder files(folder);
+  files.make();
+  const auto is_draft = [](std::string_view name) { return name.starts_with(kDraftPrefix); };
+  const std::optional<CheckpointDescription> there = CheckpointDescription::read(files, {});
+  if (there ? there->run != description.run || there->checkpoint != description.checkpoint
+            : !std::ranges::all_of(files.names_in(), is_draft)) {
+    throw std::invalid_argument(fmt::format("{} holds something else than {}. Nothing was changed",
+                                            folder.string(), found_.name()));
+  }
+  files.sync_those_above();
+  description.write(files, {});
+  copy_parts(files, {}, description);
+  return ranks_outside(CheckpointFolder::ranks_among(files.names_in()), description.ranks);
+}
+
+void hold_checkpoint(const fs::path& folder) {
+  const OpenFolder files(folder);
+  if (kind_of_folder(folder) == Kind::copied || files.has(KeptCheckpoints::kHeld)) return;
+  os::checked(files.open(KeptCheckpoints::kHeld, O_RDONLY | O_CREAT).get(),
+              files.path_of(KeptCheckpoints::kHeld).c_str());
+  files.sync();
+}
+
+bool release_checkpoint(const FoundCheckpoint& checkpoint) {
+  bool has_changed = false;
+  for (const FoundCheckpoint::Place& place : checkpoint.places) {
+    if (!fs::remove(place.folder / KeptCheckpoints::kHeld)) continue;
+    OpenFolder(place.folder).sync();
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+}  // namespace gridcast::storage

@@ -1,0 +1,80 @@
+// The checkpoints that lie in some folders, as an operator or a reader sees them. Nothing here
+// changes those folders, so they may be of a live run. It may block, and throws std::runtime_error.
+#pragma once
+
+#include <map>
+
+#include "storage/checkpoint_folder.hpp"
+#include "storage/kept_checkpoints.hpp"
+
+namespace gridcast::storage {
+
+struct FoundCheckpoint {
+  enum class Kind : std::uint8_t { newest, kept, archived, copied };
+  struct Place {
+    std::filesystem::path folder;
+    std::set<std::uint64_t> ranks = {};
+
+    bool operator==(const Place&) const = default;
+  };
+
+  CheckpointDescription description;
+  std::set<Kind> kinds;
+  bool is_held = false;
+  std::vector<Place> places;
+  UnixSeconds saved_at = 0;
+  std::uintmax_t bytes = 0;  // Of one file for each rank.
+
+  std::string name() const { return CheckpointFolder::folder_of(description.checkpoint); }
+  std::vector<std::uint64_t> missing_ranks() const;
+  std::vector<std::filesystem::path> files_of(std::uint64_t rank) const;
+  // Throws unless that file is the rank's part. Its body is checked only as it is read.
+  OpenStoredFile open(const std::filesystem::path& file, std::uint64_t rank) const;
+};
+
+// Each folder may be a run's disk, an archive, a folder within those, or a copy of one checkpoint.
+// A run's newest comes first.
+std::vector<FoundCheckpoint> find_checkpoints(const std::vector<std::filesystem::path>& folders);
+// The one that has this name, or with none the newest. Throws std::invalid_argument if there is no
+// such checkpoint, or if several runs have one.
+FoundCheckpoint choose_checkpoint(const std::vector<std::filesystem::path>& folders,
+                                  std::string_view name = {});
+
+// It has all the files open, so a live run may go on to remove them.
+class OpenCheckpoint {
+ public:
+  // The run may replace its newest before that is open. This then throws, or takes the next.
+  OpenCheckpoint(const std::vector<std::filesystem::path>& folders, FoundCheckpoint found,
+                 bool may_take_next);
+
+  const FoundCheckpoint& found() const { return found_; }
+  // A line for each file that is not as it was written.
+  std::vector<std::string> flaws() const;
+  // Calls `use` with the rank's files in turn, until it does not throw. What it throws for a file
+  // that it writes must be a std::system_error.
+  void use_part(std::uint64_t rank, const std::function<void(const OpenStoredFile&)>& use) const;
+  // Checks and copies each part that is here, as a part of `as`. All is synced on return.
+  void copy_parts(const OpenFolder& files, const OpenFolder::Name& folder,
+                  const CheckpointDescription& as) const;
+  // Into a folder that is missing, empty, or has other parts of this checkpoint. Returns the ranks
+  // that it then lacks.
+  std::vector<std::uint64_t> copy_out(const std::filesystem::path& folder) const;
+
+ private:
+  struct File {
+    std::filesystem::path path;
+    std::optional<OpenStoredFile> open;
+    std::string flaw;
+  };
+
+  bool open_files();
+
+  FoundCheckpoint found_;
+  std::map<std::uint64_t, std::vector<File>> files_;  // By rank.
+};
+
+// No run removes a checkpoint that is held. This does nothing to a folder that none would remove.
+void hold_checkpoint(const std::filesystem::path& folder);
+bool release_checkpoint(const FoundCheckpoint& checkpoint);  // Returns whether it was held.
+
+}  // namespace gridcast::storage

@@ -1,0 +1,167 @@
+#include "storage/kept_checkpoints.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "storage/checkpoint_folder.hpp"
+#include "storage/stored_file.hpp"
+
+namespace gridcast::storage {
+namespace {
+
+using Name = OpenFolder::Name;
+
+constexpr std::string_view kDescription = "description";
+constexpr std::string_view kRemoved = "removed-";
+
+Name with_prefix(std::string_view prefix, const Stamp& stamp) {
+  return std::string(prefix) + CheckpointFolder::folder_of(stamp).string();
+}
+
+}  // namespace
+
+UnixSeconds unix_seconds_now() { return std::time(nullptr); }
+
+CheckpointDescription CheckpointDescription::of(const DiskRecord& record) {
+  return {record.run,   record.checkpoint.value(), record.ranks, record.layout,
+          record.names, unix_seconds_now()};
+}
+
+std::optional<CheckpointDescription> CheckpointDescription::read(const OpenFolder& files,
+                                                                 const Name& folder) {
+  for (const char* ending : {"", ".copy"}) {
+    try {
+      const StoredFile file = read_stored_file(files, (folder / kDescription).concat(ending));
+      return base::decode<CheckpointDescription>(file.header);
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
+void CheckpointDescription::write(const OpenFolder& files, const Name& folder) const {
+  for (const char* ending : {"", ".copy"}) {
+    const Name file = (folder / kDescription).concat(ending);
+    if (files.has(file)) continue;
+    replace_file(files, file, [&](const Name& draft) {
+      write_stored_file(files, draft, base::encode(*this), {});
+    });
+  }
+  files.sync(folder);
+}
+
+KeptCheckpoints::KeptCheckpoints(const OpenFolder& files, std::uint64_t run, std::string_view kind)
+    : files_(files), home_(fmt::format("{}{:016x}", kind, run)) {}
+
+Name KeptCheckpoints::folder_of(const Stamp& checkpoint) const {
+  return home_ / with_prefix("", checkpoint);
+}
+
+Name KeptCheckpoints::partial_folder_of(const Stamp& stamp) const {
+  return home_ / with_prefix(kPartial, stamp);
+}
+
+std::vector<Stamp> KeptCheckpoints::stamps(std::string_view prefix) const {
+  std::vector<Stamp> found;
+  for (const std::string_view name : files_.names_in(home_)) {
+    if (!name.starts_with(prefix)) continue;
+    if (const auto stamp = CheckpointFolder::checkpoint_in(name.substr(prefix.size())))
+      found.push_back(*stamp);
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+UnixSeconds KeptCheckpoints::newest_kept_at() const {
+  const std::vector<Stamp> listed = stamps("");
+  if (listed.empty()) return 0;
+  const auto description = CheckpointDescription::read(files_, folder_of(listed.back()));
+  return description ? description->kept_at : 0;
+}
+
+void KeptCheckpoints::begin(const Stamp& stamp) const {
+  files_.make_folder(home_);
+  files_.make_folder(partial_folder_of(stamp));
+  files_.sync(home_);
+  files_.sync();
+}
+
+void KeptCheckpoints::complete(const Stamp& stamp, const CheckpointDescription& description) const {
+  const Name partial = partial_folder_of(stamp);
+  if (!files_.has(partial)) return;
+  try {
+    description.write(files_, partial);
+    if (!files_.rename(partial, folder_of(description.checkpoint))) {
+      throw std::system_error(errno, std::generic_category(),
+                              "cannot rename " + files_.path_of(partial).string());
+    }
+  } catch (const std::system_error&) {
+    if (files_.has(partial)) throw;  // Otherwise another rank was first.
+  }
+  files_.sync(home_);
+}
+
+// The renaming settles a race with a rank that completes it.
+void KeptCheckpoints::remove_partial(const Stamp& stamp) const {
+  const Name removed = home_ / with_prefix(kRemoved, stamp);
+  files_.rename(partial_folder_of(stamp), removed);
+  files_.remove_all(removed);
+}
+
+void KeptCheckpoints::remove_partial_before(const Stamp& stamp,
+                                            const std::optional<Stamp>& spared) const {
+  for (const std::string_view prefix : {kRemoved, kPartial}) {
+    for (const Stamp& found : stamps(prefix)) {
+      if (found < stamp && found != spared) remove_partial(found);
+    }
+  }
+}
+
+std::vector<Name> KeptCheckpoints::unheld() const {
+  std::vector<Name> folders;
+  for (const Stamp& stamp : stamps("")) {
+    if (!files_.has(folder_of(stamp) / kHeld)) folders.push_back(folder_of(stamp));
+  }
+  return folders;
+}
+
+void KeptCheckpoints::thin_out(std::size_t most) const {
+  const std::vector<Name> folders = unheld();
+  if (folders.size() <= most) return;
+  files_.sync(home_);  // The newest may be listed by a renaming of another rank's.
+  for (std::size_t at = 0; at + most < folders.size(); ++at) files_.remove_all(folders[at]);
+}
+
+std::vector<Name> KeptCheckpoints::dispensable() const try {
+  std::vector<Name> folders = unheld();
+  for (const Stamp& stamp : stamps(kPartial)) folders.push_back(partial_folder_of(stamp));
+  return folders;
+} catch (const std::system_error&) {
+  return {};  // A save may succeed all the same.
+}
+
+std::uintmax_t KeptCheckpoints::dispensable_bytes() const {
+  std::uintmax_t bytes = 0;
+  for (const Name& folder : dispensable()) {
+    for (const std::string& name : files_.names_in(folder)) {
+      const std::optional<struct stat> status = files_.status(folder / name);
+      if (status && status->st_nlink == 1) bytes += status->st_blocks * 512;
+    }
+  }
+  return bytes;
+}
+
+void link_or_copy(const OpenFolder& files, const Name& from, const Name& to) {
+  if (files.link(from, to) || errno == EEXIST) return;
+  replace_file(files, to,
+               [&](const Name& draft) { OpenStoredFile(files, from).copy_to(files, draft); });
+}
+
+bool is_lack_of_room(const std::system_error& error) {
+  return error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+}
+
+}  // namespace gridcast::storage

@@ -1,0 +1,102 @@
+"""An operator lists and copies a run's checkpoints, and goes back to a kept, copied or archived one."""
+
+import json
+import re
+import shutil
+
+from harness import main, wait_until
+from named_runs.named_runs_test import NOT_FINISHED, NamedRunTest
+
+
+class OlderCheckpoints(NamedRunTest):
+    def disks(self) -> list[object]:
+        return sorted({self.disk(machine) for machine in range(self.machines)})
+
+    def listed(self, kind: str, *folders: object) -> list[tuple[str, int]]:
+        """Each one's name and step."""
+        listing = self.ask("checkpoints", *(folders or self.disks()))
+        found = re.findall(rf"^(checkpoint-\S+): .*{kind}.* step=(\d+)", listing, re.MULTILINE)
+        return [(name, int(step)) for name, step in found]
+
+    def pause(self) -> None:
+        self.ask("stop", "--at-checkpoint", "state-0")
+        self.assert_all_end(NOT_FINISHED)
+
+    def assert_resumes_from(self, step: int) -> None:
+        self.all.clear()
+        self.resume()
+        self.assert_says(0, "] restored")
+        self.assertIn(f"] restored {step}\n", self.running[0].output())
+        self.assert_goes_on()
+
+    def check_going_back(self, shared: bool) -> None:
+        self.under_way(3, shared=shared)
+        self.assertRegex(self.ask("status", "state-1"), r"On disk +saved \d+ s ago\n")
+        self.assertIn("seconds_since_checkpoint_on_disk", json.loads(self.ask("status", "--json", "state-1")))
+        self.pause()
+        [(first, step)], [(last, last_step)] = self.listed("kept"), self.listed("newest")
+        self.assertLess(step, last_step)
+        for machine in range(3):
+            self.assertEnds(self.command("create", machine, "--from-checkpoint", "--source", first))
+        self.assert_resumes_from(step)
+        self.pause()
+        self.assertEqual(self.listed("kept"), [(last, last_step), (first, step)])
+        self.assertEqual(self.ask("checkpoints", "--verify", *self.disks()).count("  verified\n"), 3)
+        self.assertEqual(self.listed("held"), [(first, step)])
+        self.ask("checkpoints", "--release", "--name", first, *self.disks())
+        self.assertEqual(self.listed("held"), [])
+
+    def test_one_is_kept_by_default_and_the_run_goes_back_to_it(self) -> None:
+        self.check_going_back(shared=False)
+
+    def test_the_run_goes_back_in_a_shared_folder(self) -> None:
+        self.check_going_back(shared=True)
+
+    def test_a_copy_out_of_a_live_run_begins_another(self) -> None:
+        self.under_way(3)
+        self.assertIn("has all of", self.ask("checkpoints", *self.disks(), "--copy-to", "copy"))
+        [(_, step)] = self.listed("copied", "copy")
+        self.cut_power()
+        words = ("--from-checkpoint", "--source", "copy")
+        self.assertIn("holds a run already", self.assertEnds(self.command("create", 0, *words), 2))
+        for disk in self.disks():
+            shutil.rmtree(str(disk))
+        self.assertEnds(self.command("create", 2, *words))
+        self.assert_resumes_from(step)
+
+    def test_each_machine_adds_its_own_parts_to_a_copy(self) -> None:
+        self.under_way(3)
+        [(name, step)] = self.listed("kept")
+        words = ("--name", name, "--copy-to", "copy")
+        self.assertIn("still lacks rank", self.ask("checkpoints", self.disk(0), *words, code=1))
+        self.assertIn("not in these folders", self.ask("checkpoints", "--verify", "copy", code=1))
+        self.ask("checkpoints", self.disk(1), *words)
+        self.ask("checkpoints", "--verify", "copy")
+        with open(self.folder / "copy/rank-4", "r+b") as part:
+            part.seek(-1, 2)
+            part.write(b"x")
+        self.assertIn("rank-4 is damaged", self.ask("checkpoints", "--verify", "copy", code=1))
+
+    def test_the_archive_outlives_every_disk(self) -> None:
+        self.under_way(3, "--archive", "archive", "--archive-interval", "0s")
+        wait_until(lambda: len(list(self.folder.glob("archive/*/checkpoint-*"))) > 1, "two in the archive")
+        self.cut_power()
+        for disk in self.disks():
+            shutil.rmtree(str(disk))
+        name, step = self.listed("archived", "archive")[0]
+        self.assertEnds(self.command("create", 1, "--from-checkpoint", "--source", "archive"))
+        self.assert_resumes_from(step)
+        self.pause()
+        self.assertEqual(self.listed("held", "archive"), [(name, step)])
+
+    def test_a_source_that_is_not_there_changes_nothing(self) -> None:
+        self.under_way(1)
+        self.pause()
+        before = sorted(self.disk(0).rglob("*"))
+        for source, text in (("checkpoint-1-0000000000000001-1", "has no checkpoint-"), ("nowhere", "holds a run")):
+            self.assertIn(text, self.assertEnds(self.command("create", 0, "--from-checkpoint", "--source", source), 2))
+        self.assertEqual(sorted(self.disk(0).rglob("*")), before)
+
+
+if __name__ == "__main__":
+    main()
