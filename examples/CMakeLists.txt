@@ -40,8 +40,8 @@ endif()
 find_path(STB_INCLUDE_DIR stb/stb_image_write.h)
 if(STB_INCLUDE_DIR)
   add_library(ocean OBJECT ocean/basin.cpp ocean/earlier_checkpoints.cpp ocean/halo.cpp
-                           ocean/model.cpp ocean/options.cpp ocean/picture.cpp ocean/tile.cpp
-                           ocean/tiling.cpp ocean/whole_file.cpp)
+                           ocean/model.cpp ocean/options.cpp ocean/other_grid.cpp
+                           ocean/picture.cpp ocean/tile.cpp ocean/tiling.cpp ocean/whole_file.cpp)
   target_include_directories(ocean PUBLIC ocean)
   target_include_directories(ocean SYSTEM PRIVATE ${STB_INCLUDE_DIR})
   target_link_libraries(ocean PUBLIC gridcast::gridcast)

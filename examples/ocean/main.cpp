@@ -8,6 +8,9 @@
 // `--checkpoints memory`. If a rank has no holder for WAIT seconds the job ends, and the same
 // command takes it up again. With spares, a newcomer redoes the dead rank's timesteps alone.
 //
+// `--from CHECKPOINT 5x2`, before FOLDER, begins from the checkpoint of a run that had so many
+// tiles. That is the way to go on with fewer nodes.
+//
 // model.cpp has the timestep. A model that survives nothing has none of the lines that end with a
 // plus, and calls work() in place of survive(). Three of them only open earlier versions' files.
 #include <iostream>
@@ -16,6 +19,7 @@
 #include "earlier_checkpoints.hpp"
 #include "model.hpp"
 #include "options.hpp"
+#include "other_grid.hpp"
 #include "picture.hpp"
 
 namespace ocean {
@@ -78,7 +82,7 @@ gridcast::Outcome voyage(gridcast::Communicator& world, const Options& options) 
   State state(tiling, world.rank());
   // A restore waits only so long for a rank that is away.
   const auto parts = [&] { return world.set_deadline(options.wait), state.parts(); };  // +
-  const auto begin = [&] { load_version_1(world, tiling, options, state); };           // +
+  const auto begin = [&] { take_up_files(world, tiling, options, state); };            // +
   const auto work = [&] { return sail(world, options, tiling, state); };
   for (;;) {
     gridcast::Outcome end = world.survive(parts, begin, work);    // +

@@ -10,6 +10,12 @@
 namespace ocean {
 
 struct Options {
+  struct OldRun {
+    std::filesystem::path folder;
+    Size tiles;
+  };
+
+  std::optional<OldRun> from;
   std::filesystem::path folder;
   int steps = 400;
   std::optional<Size> basin;

@@ -28,6 +28,13 @@ Size extent_of(const gridcast::Communicator& world) {
   return extent;
 }
 
+Area tile_at(int row, int column, Size extent, Size basin) {
+  const int top = first_of(row, basin.rows, extent.rows);
+  const int left = first_of(column, basin.columns, extent.columns);
+  return {top, left, first_of(row + 1, basin.rows, extent.rows) - top,
+          first_of(column + 1, basin.columns, extent.columns) - left};
+}
+
 Tiling::Tiling(const gridcast::Communicator& world, Size basin)
     : basin_(basin), extent_(extent_of(world)), owners_(extent_.rows * extent_.columns) {
   if (basin.rows < extent_.rows || basin.columns < extent_.columns) {
@@ -37,10 +44,7 @@ Tiling::Tiling(const gridcast::Communicator& world, Size basin)
   }
   for (gridcast::Rank rank = 0; rank < world.size(); ++rank) {
     const auto [row, column] = place_of(world, rank);
-    const int top = first_of(row, basin.rows, extent_.rows);
-    const int left = first_of(column, basin.columns, extent_.columns);
-    tiles_.push_back({top, left, first_of(row + 1, basin.rows, extent_.rows) - top,
-                      first_of(column + 1, basin.columns, extent_.columns) - left});
+    tiles_.push_back(tile_at(row, column, extent_, basin));
     owners_[row * extent_.columns + column] = rank;
   }
 }

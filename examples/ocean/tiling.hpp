@@ -44,6 +44,9 @@ struct Size {
 // In tiles.
 Size extent_of(const gridcast::Communicator& world);
 
+// That in this row and column of so many tiles.
+Area tile_at(int row, int column, Size extent, Size basin);
+
 class Tiling {
  public:
   // Tiles differ by at most a row and a column. Throws std::invalid_argument if one would be empty.

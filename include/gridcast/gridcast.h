@@ -453,6 +453,26 @@ GRIDCAST_NODISCARD gridcast_status gridcast_issue_with_forms(gridcast_comm* worl
                                                              const size_t* name_sizes, size_t parts,
                                                              gridcast_request** request);
 
+/* A checkpoint on disk, which is read with no job: see gridcast/stored_checkpoint.hpp. `name` may
+ * be NULL, for the newest. A failure is GRIDCAST_INVALID_ARGUMENT or GRIDCAST_SYSTEM_ERROR. */
+typedef struct gridcast_stored gridcast_stored;
+GRIDCAST_NODISCARD gridcast_status gridcast_open_stored(const char* folder, const char* name,
+                                                        gridcast_stored** stored);
+int gridcast_stored_ranks(const gridcast_stored* stored);
+GRIDCAST_NODISCARD gridcast_status gridcast_stored_bytes(const gridcast_stored* stored, int rank,
+                                                         const char* part, size_t* bytes);
+/* Fills any of that rank's parts, in any order. A failure writes nothing. */
+GRIDCAST_NODISCARD gridcast_status gridcast_read_stored(const gridcast_stored* stored, int rank,
+                                                        const gridcast_state_part* state,
+                                                        size_t parts);
+/* For the Fortran module, as gridcast_issue_with_forms() is. */
+GRIDCAST_NODISCARD gridcast_status gridcast_read_stored_with_forms(const gridcast_stored* stored,
+                                                                   int rank,
+                                                                   const gridcast_state_part* state,
+                                                                   const size_t* name_sizes,
+                                                                   size_t parts);
+void gridcast_close_stored(gridcast_stored* stored);
+
 /* These are collectives too. `name` is the same on all ranks. `part` becomes NULL after a failure,
  * and for a negative colour. */
 GRIDCAST_NODISCARD gridcast_status gridcast_split(gridcast_comm* comm, const char* name, int colour,

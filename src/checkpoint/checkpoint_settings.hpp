@@ -23,6 +23,7 @@ struct CheckpointSettings {
   Duration disk_interval{};
   Duration disk_timeout = std::chrono::minutes(10);
   bool lost_disks = false;
+  bool any_grid = false;
   std::size_t keep = 0;
   Duration keep_interval{};
   std::filesystem::path archive;  // Empty if there is none.

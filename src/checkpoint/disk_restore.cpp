@@ -126,8 +126,13 @@ storage::DiskTerms DiskSteps::terms() const {
     const Position home = world_.identity().position(rank);
     homes.emplace_back(home.row, home.column);
   }
-  return {settings_.named_run, homes.size(), storage::layout_of(homes),
-          settings_.lost_disks && !is_open(), is_live()};
+  return {settings_.named_run,
+          homes.size(),
+          storage::layout_of(homes),
+          settings_.lost_disks && !is_open(),
+          is_live(),
+          {},
+          settings_.any_grid};
 }
 
 std::vector<storage::SeenDisk> DiskSteps::Loading::ranks_disks() const {

@@ -38,9 +38,9 @@ std::string age_of(const FoundCheckpoint& checkpoint) {
 // That of the lowest rank that is here.
 std::string label_of(const FoundCheckpoint& checkpoint) {
   for (std::uint64_t rank = 0; rank < checkpoint.description.ranks; ++rank) {
-    for (const fs::path& file : checkpoint.files_of(rank)) {
+    for (const FoundCheckpoint::File& file : checkpoint.open_files_of(rank)) {
       try {
-        return storage::label_of(checkpoint.open(file, rank));
+        if (file.open) return storage::label_of(*file.open);
       } catch (const std::runtime_error&) {
         continue;
       }

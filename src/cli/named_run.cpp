@@ -29,7 +29,8 @@ constexpr const char* kRecordedSettings[] = {
     "forwarding", "bandwidth", "latency",        "algorithms", "placement", "machine-bandwidth"};
 
 void require_fit(const storage::DiskRecord& record, const launch::JobSpec& job) {
-  if (const std::string why = launch::misfit(record, job); !why.empty())
+  const bool any_grid = config::read_settings(job.settings).any_grid;
+  if (const std::string why = launch::misfit(record, job, any_grid); !why.empty())
     throw std::invalid_argument("--from-checkpoint: " + why);
 }
 

@@ -280,6 +280,11 @@ constexpr std::array kTable = std::to_array<Setting>({
     // gone for good. See journal/decisions/checkpoints-on-disk.md.
     {"lost-disks", "false", "Whether to resume a run without a majority of its disks.",
      [](Settings& into, Text text) { into.lost_disks = parse_switch(text); }},
+    // Gains a way to go on with the same ranks on another grid, and no speed. Off because a state
+    // that follows from a rank's place would be restored in the wrong one. A program turns it on if
+    // its state does not. See journal/decisions/older-checkpoints.md.
+    {"any-grid", "false", "Declares that the state does not depend on a rank's row or column.",
+     [](Settings& into, Text text) { into.any_grid = parse_switch(text); }},
     {"stop-signal", "none",
      "`USR1` or `USR2`: the signal on which a job saves to disk and ends, with the exit code 75.",
      [](Settings& into, Text text) {

@@ -52,6 +52,7 @@ struct Settings {
   Duration disk_interval{};
   Duration disk_timeout{};
   bool lost_disks = false;
+  bool any_grid = false;
   std::size_t keep = 0;
   Duration keep_interval{};
   std::filesystem::path archive;

@@ -81,6 +81,7 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
       .disk_interval = settings.disk_interval,
       .disk_timeout = settings.disk_timeout,
       .lost_disks = settings.lost_disks || named.lost_disks,
+      .any_grid = settings.any_grid,
       .keep = settings.keep,
       .keep_interval = settings.keep_interval,
       .archive = settings.archive.empty() ? "" : std::filesystem::absolute(settings.archive),

@@ -224,8 +224,14 @@ std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes) {
 }
 
 std::string misfit(const DiskRecord& record, const DiskTerms& terms) {
-  if (!record.checkpoint || (record.ranks == terms.ranks && record.layout == terms.layout))
-    return "";
+  if (!record.checkpoint) return "";
+  if (record.ranks == terms.ranks) {
+    if (record.layout == terms.layout || terms.any_grid) return "";
+    return fmt::format(
+        "the checkpoint on disk is of another grid, with {} ranks in other rows or columns. If the "
+        "state does not depend on those, set `any-grid`. To begin afresh, choose another folder",
+        record.ranks);
+  }
   return fmt::format(
       "the checkpoint on disk is of another grid, with {} ranks. To begin afresh, choose another "
       "folder",

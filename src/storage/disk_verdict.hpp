@@ -47,6 +47,7 @@ struct DiskTerms {
   bool is_live = false;     // It has claimed the disks already. See lack_of_majority().
   // For a named run's next attempt: whether the machines of these disks have nodes for all ranks.
   std::function<bool(const std::vector<bool>&)> can_hold_all_ranks = {};
+  bool any_grid = false;  // The program's state does not depend on where its ranks are.
 };
 
 struct DiskVerdict {

@@ -10,7 +10,13 @@ namespace gridcast::storage {
 namespace {
 
 namespace fs = std::filesystem;
+using File = FoundCheckpoint::File;
 using Kind = FoundCheckpoint::Kind;
+
+bool may_exist(const fs::path& file) {
+  std::error_code error;
+  return fs::exists(file, error) || error;
+}
 
 // What the folder of this name holds, if it is one of KeptCheckpoints.
 std::optional<Kind> kind_within(std::string_view name) {
@@ -158,17 +164,43 @@ std::vector<fs::path> FoundCheckpoint::files_of(std::uint64_t rank) const {
     if (!place.ranks.contains(rank)) continue;
     for (const bool is_copy : {false, true}) {
       fs::path file = place.folder / CheckpointFolder::file_of({.rank = rank}, is_copy).filename();
-      if (std::error_code error; fs::exists(file, error) || error) files.push_back(std::move(file));
+      if (may_exist(file)) files.push_back(std::move(file));
     }
   }
   return files;
 }
 
-OpenStoredFile FoundCheckpoint::open(const fs::path& file, std::uint64_t rank) const {
-  OpenStoredFile part(OpenFolder(file.parent_path()), file.filename());
-  if (base::decode<PartId>(part.header()) != PartId{description.run, description.checkpoint, rank})
-    throw std::runtime_error("is of another rank or checkpoint");
-  return part;
+std::vector<File> FoundCheckpoint::open_files_of(std::uint64_t rank) const {
+  const PartId id{description.run, description.checkpoint, rank};
+  std::vector<File> files;
+  for (const fs::path& path : files_of(rank)) {
+    try {
+      OpenStoredFile part(OpenFolder(path.parent_path()), path.filename());
+      if (base::decode<PartId>(part.header()) != id)
+        throw std::runtime_error("is of another rank or checkpoint");
+      files.push_back({path, std::move(part), {}});
+    } catch (const std::runtime_error& error) {
+      if (may_exist(path)) files.push_back({path, {}, error.what()});
+    }
+  }
+  return files;
+}
+
+void FoundCheckpoint::use_part_among(std::span<const File> files, std::uint64_t rank,
+                                     const std::function<void(const OpenStoredFile&)>& use) const {
+  std::string flaw = "no file of it is here";
+  for (const File& file : files) {
+    try {
+      if (!file.open) throw std::runtime_error(file.flaw);
+      return use(*file.open);
+    } catch (const std::system_error&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      flaw = fmt::format("{} {}", file.path.string(), error.what());
+    }
+  }
+  throw std::runtime_error(
+      fmt::format("rank {}'s part of {} is not whole: {}", rank, name(), flaw));
 }
 
 std::vector<FoundCheckpoint> find_checkpoints(const std::vector<fs::path>& folders) {
@@ -218,20 +250,10 @@ bool OpenCheckpoint::open_files() {
   files_.clear();
   bool has_all = true;
   for (std::uint64_t rank = 0; rank < found_.description.ranks; ++rank) {
-    bool has_one = false;
-    for (const fs::path& path : found_.files_of(rank)) {
-      File& file = files_[rank].emplace_back(File{path, {}, {}});
-      try {
-        file.open = found_.open(path, rank);
-        has_one = true;
-      } catch (const std::runtime_error& error) {
-        file.flaw = error.what();
-        if (!OpenFolder(path.parent_path()).status(path.filename())) files_[rank].pop_back();
-      }
-    }
-    has_all = has_all && has_one;
+    std::vector<File> files = found_.open_files_of(rank);
+    has_all = has_all && !files.empty();
+    if (!files.empty()) files_[rank] = std::move(files);
   }
-  std::erase_if(files_, [](const auto& it) { return it.second.empty(); });
   return has_all;
 }
 
@@ -252,20 +274,8 @@ std::vector<std::string> OpenCheckpoint::flaws() const {
 
 void OpenCheckpoint::use_part(std::uint64_t rank,
                               const std::function<void(const OpenStoredFile&)>& use) const {
-  std::string flaw = "no file of it is here";
   const auto files = files_.find(rank);
-  for (const File& file : files == files_.end() ? std::span<const File>() : files->second) {
-    try {
-      if (!file.open) throw std::runtime_error(file.flaw);
-      return use(*file.open);
-    } catch (const std::system_error&) {
-      throw;
-    } catch (const std::runtime_error& error) {
-      flaw = fmt::format("{} {}", file.path.string(), error.what());
-    }
-  }
-  throw std::runtime_error(
-      fmt::format("rank {}'s part of {} is not whole: {}", rank, found_.name(), flaw));
+  found_.use_part_among(files == files_.end() ? std::span<const File>() : files->second, rank, use);
 }
 
 void OpenCheckpoint::copy_parts(const OpenFolder& files, const OpenFolder::Name& folder,

@@ -17,6 +17,11 @@ struct FoundCheckpoint {
 
     bool operator==(const Place&) const = default;
   };
+  struct File {
+    std::filesystem::path path;
+    std::optional<OpenStoredFile> open;
+    std::string flaw;
+  };
 
   CheckpointDescription description;
   std::set<Kind> kinds;
@@ -28,8 +33,11 @@ struct FoundCheckpoint {
   std::string name() const { return CheckpointFolder::folder_of(description.checkpoint); }
   std::vector<std::uint64_t> missing_ranks() const;
   std::vector<std::filesystem::path> files_of(std::uint64_t rank) const;
-  // Throws unless that file is the rank's part. Its body is checked only as it is read.
-  OpenStoredFile open(const std::filesystem::path& file, std::uint64_t rank) const;
+  std::vector<File> open_files_of(std::uint64_t rank) const;  // A body is checked as it is read.
+  // Calls `use` with those in turn, until it throws no plain std::runtime_error. What it throws for
+  // a file that it writes must be a std::system_error.
+  void use_part_among(std::span<const File> files, std::uint64_t rank,
+                      const std::function<void(const OpenStoredFile&)>& use) const;
 };
 
 // Each folder may be a run's disk, an archive, a folder within those, or a copy of one checkpoint.
@@ -50,8 +58,6 @@ class OpenCheckpoint {
   const FoundCheckpoint& found() const { return found_; }
   // A line for each file that is not as it was written.
   std::vector<std::string> flaws() const;
-  // Calls `use` with the rank's files in turn, until it does not throw. What it throws for a file
-  // that it writes must be a std::system_error.
   void use_part(std::uint64_t rank, const std::function<void(const OpenStoredFile&)>& use) const;
   // Checks and copies each part that is here, as a part of `as`. All is synced on return.
   void copy_parts(const OpenFolder& files, const OpenFolder::Name& folder,
@@ -61,16 +67,10 @@ class OpenCheckpoint {
   std::vector<std::uint64_t> copy_out(const std::filesystem::path& folder) const;
 
  private:
-  struct File {
-    std::filesystem::path path;
-    std::optional<OpenStoredFile> open;
-    std::string flaw;
-  };
-
   bool open_files();
 
   FoundCheckpoint found_;
-  std::map<std::uint64_t, std::vector<File>> files_;  // By rank.
+  std::map<std::uint64_t, std::vector<FoundCheckpoint::File>> files_;  // By rank.
 };
 
 // No run removes a checkpoint that is held. This does nothing to a folder that none would remove.

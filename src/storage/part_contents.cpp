@@ -63,7 +63,8 @@ std::vector<StoredBuffer> buffers_in(const OpenStoredFile& part) {
   for (const auto& [spelling, size] : *contents) {
     if (size > part.body_size() - offset) throw std::runtime_error("is damaged");
     std::string_view texts = spelling;
-    StoredBuffer buffer{take_text(texts), take_text(texts), take_text(texts), offset, size};
+    StoredBuffer buffer{take_text(texts), take_text(texts), take_text(texts), offset, size,
+                        spelling};
     if (buffer.name != kModules) buffers.push_back(std::move(buffer));
     offset += size;
   }

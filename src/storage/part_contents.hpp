@@ -12,6 +12,7 @@ struct StoredBuffer {
   std::string shape;       // As "3x2".
   std::size_t offset = 0;  // In the file's body.
   std::size_t size = 0;
+  std::string spelling;  // The name with all that follows it.
 };
 
 // Only the program's own. Throws std::runtime_error, whose text follows the file's name.

@@ -1,6 +1,11 @@
 #include <array>
 
 #include "boundary.hpp"
+#include "gridcast/stored_checkpoint.hpp"
+
+struct gridcast_stored {  // NOLINT(readability-identifier-naming)
+  gridcast::StoredCheckpoint checkpoint;
+};
 
 namespace gridcast::c {
 namespace {
@@ -122,3 +127,39 @@ gridcast_status gridcast_survive(gridcast_comm* world, const gridcast_state_part
     if (status != GRIDCAST_RESTORE_NEEDED) return status;
   }
 }
+
+gridcast_status gridcast_open_stored(const char* folder, const char* name,
+                                     gridcast_stored** stored) {
+  return guarded([&] {
+    gridcast_stored*& place = cleared(stored);
+    place = new gridcast_stored{
+        gridcast::StoredCheckpoint(required(folder, "the folder"), name == nullptr ? "" : name)};
+  });
+}
+
+int gridcast_stored_ranks(const gridcast_stored* stored) {
+  return stored == nullptr ? 0 : stored->checkpoint.ranks();
+}
+
+gridcast_status gridcast_stored_bytes(const gridcast_stored* stored, int rank, const char* part,
+                                      size_t* bytes) {
+  return guarded([&] {
+    *required(bytes, "the place for the result") =
+        required(stored, "the checkpoint")->checkpoint.bytes_of(rank, required(part, "the name"));
+  });
+}
+
+gridcast_status gridcast_read_stored(const gridcast_stored* stored, int rank,
+                                     const gridcast_state_part* state, size_t parts) {
+  return gridcast_read_stored_with_forms(stored, rank, state, nullptr, parts);
+}
+
+gridcast_status gridcast_read_stored_with_forms(const gridcast_stored* stored, int rank,
+                                                const gridcast_state_part* state,
+                                                const size_t* name_sizes, size_t parts) {
+  return guarded([&] {
+    required(stored, "the checkpoint")->checkpoint.read(rank, translated(state, parts, name_sizes));
+  });
+}
+
+void gridcast_close_stored(gridcast_stored* stored) { delete stored; }

@@ -21,10 +21,11 @@ module gridcast
   use gridcast_outcomes
   use gridcast_patterns
   use gridcast_states
+  use gridcast_stored_checkpoints
   implicit none
   private
   public :: gridcast_join, gridcast_outcome, gridcast_grid, gridcast_place, gridcast_buffer, &
-    gridcast_bytes, gridcast_pattern
+    gridcast_bytes, gridcast_pattern, gridcast_stored
   public :: gridcast_ok, gridcast_membership_changed, gridcast_root_gone, gridcast_mismatch, &
     gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, gridcast_pending, &
     gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error, gridcast_refused

@@ -6,7 +6,7 @@ module gridcast_states
   implicit none
   private
   public :: issue_with_state, saving, restoring, starting_over, stepping, stepping_replayably, &
-    c_flush
+    c_flush, spell, c_state_part
 
   enum, bind(c)
     enumerator :: saving, restoring, starting_over, stepping, stepping_replayably
@@ -75,15 +75,10 @@ contains
       buffer%extents(buffer%dimensions:1:-1)
   end function
 
-  ! With `request`, a save only starts.
-  subroutine issue_with_state(comm, what, state, outcome, request)
-    type(c_ptr), value :: comm
-    integer, intent(in) :: what
+  subroutine spell(state, spelled, name_sizes)
     type(gridcast_state), target :: state
-    type(gridcast_outcome), intent(out), optional :: outcome
-    type(c_ptr), intent(out), optional :: request
-    type(c_state_part), allocatable :: spelled(:)
-    integer(c_size_t), allocatable :: name_sizes(:)
+    type(c_state_part), allocatable, intent(out) :: spelled(:)
+    integer(c_size_t), allocatable, intent(out) :: name_sizes(:)
     integer(c_size_t) :: parts, i
     parts = 0
     if (allocated(state%parts)) parts = size(state%parts)
@@ -95,6 +90,19 @@ contains
         if (buffer%flaw /= flawless) spelled(i) = c_state_part(spelled(i)%name, c_null_ptr, 1)
       end associate
     end do
-    call report(c_issue_with_forms(comm, what, spelled, name_sizes, parts, request), outcome)
+  end subroutine
+
+  ! With `request`, a save only starts.
+  subroutine issue_with_state(comm, what, state, outcome, request)
+    type(c_ptr), value :: comm
+    integer, intent(in) :: what
+    type(gridcast_state), target :: state
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(c_ptr), intent(out), optional :: request
+    type(c_state_part), allocatable :: spelled(:)
+    integer(c_size_t), allocatable :: name_sizes(:)
+    call spell(state, spelled, name_sizes)
+    call report(c_issue_with_forms(comm, what, spelled, name_sizes, size(spelled, kind=c_size_t), &
+                                   request), outcome)
   end subroutine
 end module

@@ -14,6 +14,7 @@
 #include "gridcast/compared_run.hpp"
 #include "gridcast/expect_exit.hpp"
 #include "gridcast/gridcast.hpp"
+#include "gridcast/stored_checkpoint.hpp"
 #include "gridcast/wait_alone.hpp"
 #include "gridcast/within_node.hpp"
 
@@ -544,9 +545,30 @@ void define_communicator(py::module_& module) {
       .def("successes", &Communicator::successes);
 }
 
+void define_stored_checkpoint(py::module_& module) {
+  py::class_<StoredCheckpoint>(module, "StoredCheckpoint")
+      .def(py::init(&StoredCheckpoint::among))
+      .def("name", &StoredCheckpoint::name)
+      .def("ranks", &StoredCheckpoint::ranks)
+      .def("parts",
+           [](const StoredCheckpoint& it, Rank rank) {
+             py::list all;
+             for (const StoredCheckpoint::Part& part : it.parts(rank))
+               all.append(py::make_tuple(py::bytes(part.name), part.bytes, part.type, part.shape));
+             return all;
+           })
+      .def("read", [](const StoredCheckpoint& it, Rank rank, const NamedArrays& arrays,
+                      const std::string& refusal) {
+        const BorrowedState held(arrays, refusal);
+        const GilReleased release;
+        it.read(rank, held.state);
+      });
+}
+
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
+  define_stored_checkpoint(module);
   define_words(module);
   py::class_<BatchScope>(module, "BatchScope")
       .def(py::init<py::object, py::tuple, py::object, py::object>())

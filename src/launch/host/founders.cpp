@@ -55,13 +55,14 @@ std::size_t home_of_rank_0(const JobSpec& job, const JobLayout& layout) {
   return 0;
 }
 
-std::string misfit(const storage::DiskRecord& record, const JobSpec& job) {
+std::string misfit(const storage::DiskRecord& record, const JobSpec& job, bool any_grid) {
   const RankTable ranks = job.ranks();
   std::vector<std::pair<int, int>> homes;
   homes.reserve(ranks.size());
   for (Rank rank = 0; rank < ranks.size(); ++rank)
     homes.emplace_back(ranks.shape().row(ranks.home(rank)), ranks.shape().column(ranks.home(rank)));
-  return storage::misfit(record, {.ranks = homes.size(), .layout = storage::layout_of(homes)});
+  return storage::misfit(
+      record, {.ranks = homes.size(), .layout = storage::layout_of(homes), .any_grid = any_grid});
 }
 
 std::vector<storage::SeenDisk> disks_of(const LauncherView& launcher,

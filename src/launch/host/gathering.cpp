@@ -46,7 +46,7 @@ void Gathering::seat_ranks_at_their_disks() const {
   const std::optional<std::size_t> teller = teller_among(disks, 0);
   if (!teller) return;
   const storage::DiskRecord& newest = statuses[*teller].named.disk.brief;
-  if (!misfit(newest, launcher_.job).empty()) return;
+  if (!misfit(newest, launcher_.job, /*any_grid=*/true).empty()) return;  // The program may say so.
   launcher_.actions.note_start(std::nullopt, judge_launch(launcher_, disks, newest).moves);
 }
 

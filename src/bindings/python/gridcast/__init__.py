@@ -15,10 +15,11 @@ from .failures import (DeadlineMissed, Evicted, Failure, Isolated, MembershipCha
                        Moved, NoCheckpoint, Refused, RestoreNeeded, RootGone, StateLost, Stopped)
 from .messages import ANY_RANK, ANY_TAG
 from .patterns import Pattern
+from .stored import StoredCheckpoint
 
 __all__ = [
     "join", "abort", "Communicator", "Request", "Outcome", "Grid", "EAST", "SOUTH", "WEST", "NORTH",
     "JoinError", "Failure", "MembershipChanged", "RootGone", "Mismatch", "DeadlineMissed",
     "Refused", "Evicted", "Isolated", "Pattern", "RestoreNeeded", "NoCheckpoint", "Moved",
-    "Batch", "StateLost", "Stopped", "ANY_RANK", "ANY_TAG",
+    "Batch", "StateLost", "Stopped", "ANY_RANK", "ANY_TAG", "StoredCheckpoint",
 ]
