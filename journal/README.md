@@ -60,6 +60,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Keeping the nodes that a second lost row cuts off](decisions/keeping-needed-nodes.md)
 - [Choosing partners quickly, and once](decisions/choosing-partners-once.md)
 - [Checkpoints on disk](decisions/checkpoints-on-disk.md)
+- [Older checkpoints, the archive, and another grid](decisions/older-checkpoints.md)
 - [Named runs and their attempts](decisions/named-runs.md)
 - [A launcher that can be simulated](decisions/a-launcher-that-can-be-simulated.md)
 - [Disks belong to machines](decisions/disks-belong-to-machines.md)

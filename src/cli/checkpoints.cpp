@@ -28,8 +28,9 @@ std::string listed_ranks(const Ranks& ranks) {
 }
 
 std::string age_of(const FoundCheckpoint& checkpoint) {
-  if (checkpoint.saved_at == 0) return "?";
-  const auto age = std::max<std::int64_t>(storage::unix_seconds_now() - checkpoint.saved_at, 0);
+  const storage::UnixSeconds saved_at = checkpoint.description.saved_at;
+  if (saved_at == 0) return "?";
+  const auto age = std::max<std::int64_t>(storage::unix_seconds_now() - saved_at, 0);
   if (age < 120) return fmt::format("{} s", age);
   if (age < 7200) return fmt::format("{} min", age / 60);
   return fmt::format("{:.1f} h", static_cast<double>(age) / 3600);
@@ -52,6 +53,7 @@ std::string label_of(const FoundCheckpoint& checkpoint) {
 std::string describe(const FoundCheckpoint& checkpoint) {
   constexpr std::array kKinds = {"newest", "kept", "archived", "copied"};
   std::vector<std::string> facts;
+  facts.reserve(kKinds.size());
   for (const auto kind : checkpoint.kinds) facts.emplace_back(kKinds.at(static_cast<int>(kind)));
   if (checkpoint.is_held) facts.emplace_back("held");
   facts.push_back(age_of(checkpoint) + " old");

@@ -608,6 +608,8 @@ void CheckpointFolder::touch_lasting_files() const {
         stamp_in(name, kProvisional)) {
       touch(files_, name);
     }
+    if (const std::uint64_t run = run_in(name, KeptCheckpoints::kOnADisk); run != 0)
+      KeptCheckpoints(files_, run).touch_old_files();
   }
 }
 

@@ -128,8 +128,8 @@ class Search {
         if (!status || rank >= checkpoint.description.ranks) continue;
         place.ranks.insert(rank);
         sizes[rank] = status->st_size;
-        if (checkpoint.saved_at == 0 || status->st_mtime < checkpoint.saved_at)
-          checkpoint.saved_at = status->st_mtime;
+        if (checkpoint.description.saved_at == 0)
+          checkpoint.description.saved_at = status->st_mtime;
       }
     }
     checkpoint.places.push_back(std::move(place));

@@ -27,7 +27,6 @@ struct FoundCheckpoint {
   std::set<Kind> kinds;
   bool is_held = false;
   std::vector<Place> places;
-  UnixSeconds saved_at = 0;
   std::uintmax_t bytes = 0;  // Of one file for each rank.
 
   std::string name() const { return CheckpointFolder::folder_of(description.checkpoint); }

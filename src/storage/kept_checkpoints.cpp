@@ -89,10 +89,14 @@ void KeptCheckpoints::begin(const Stamp& stamp) const {
   files_.sync();
 }
 
-void KeptCheckpoints::complete(const Stamp& stamp, const CheckpointDescription& description) const {
+void KeptCheckpoints::complete(const Stamp& stamp, CheckpointDescription description) const {
   const Name partial = partial_folder_of(stamp);
   if (!files_.has(partial)) return;
   try {
+    for (const std::string& name : files_.names_in(partial)) {
+      if (description.saved_at != 0 || CheckpointFolder::ranks_among({name}).empty()) continue;
+      if (const auto part = files_.status(partial / name)) description.saved_at = part->st_mtime;
+    }
     description.write(files_, partial);
     if (!files_.rename(partial, folder_of(description.checkpoint))) {
       throw std::system_error(errno, std::generic_category(),
@@ -133,6 +137,23 @@ void KeptCheckpoints::thin_out(std::size_t most) const {
   if (folders.size() <= most) return;
   files_.sync(home_);  // The newest may be listed by a renaming of another rank's.
   for (std::size_t at = 0; at + most < folders.size(); ++at) files_.remove_all(folders[at]);
+}
+
+// A folder's own time stands for its files', of which there may be thousands.
+void KeptCheckpoints::touch_old_files() const try {
+  const auto touch_if_old = [this](const Name& folder) {
+    constexpr UnixSeconds kHalfADay = UnixSeconds{12} * 3600;
+    const std::optional<struct stat> status = files_.status(folder);
+    return status && status->st_mtime < unix_seconds_now() - kHalfADay && files_.touch(folder);
+  };
+  touch_if_old(home_);
+  for (const Stamp& stamp : stamps("")) {
+    if (!touch_if_old(folder_of(stamp))) continue;
+    for (const std::string& name : files_.names_in(folder_of(stamp)))
+      files_.touch(folder_of(stamp) / name);
+  }
+} catch (const std::system_error&) {
+  return;  // Another rank may be removing one.
 }
 
 std::vector<Name> KeptCheckpoints::dispensable() const try {

@@ -28,14 +28,15 @@ struct CheckpointDescription {
   std::uint64_t ranks = 0;
   std::uint64_t layout = 0;
   std::vector<std::byte> names;
-  UnixSeconds kept_at = 0;  // By the rank's clock, which a file server's need not agree with.
+  UnixSeconds kept_at = 0;   // By the rank's clock, which a file server's need not agree with.
+  UnixSeconds saved_at = 0;  // When its parts were written, or 0 if only they tell.
 
   static CheckpointDescription of(const DiskRecord& record);  // It must have a checkpoint.
   // Of the checkpoint in that folder. None if it is missing or damaged.
   static std::optional<CheckpointDescription> read(const OpenFolder& files,
                                                    const OpenFolder::Name& folder);
   void write(const OpenFolder& files, const OpenFolder::Name& folder) const;
-  auto fields() { return std::tie(run, checkpoint, ranks, layout, names, kept_at); }
+  auto fields() { return std::tie(run, checkpoint, ranks, layout, names, kept_at, saved_at); }
 };
 
 class KeptCheckpoints {
@@ -56,10 +57,11 @@ class KeptCheckpoints {
 
   void begin(const Stamp& stamp) const;  // Makes its partial folder, and syncs that name.
   // Lists it, if it is still partial. Its parts must be synced.
-  void complete(const Stamp& stamp, const CheckpointDescription& description) const;
+  void complete(const Stamp& stamp, CheckpointDescription description) const;
   void remove_partial(const Stamp& stamp) const;
   void remove_partial_before(const Stamp& stamp, const std::optional<Stamp>& spared = {}) const;
   void thin_out(std::size_t most) const;  // Those that are held do not count.
+  void touch_old_files() const;           // Against the purges of scratch file systems.
 
   // The folders that may go for room, with the first to go first.
   std::vector<Name> dispensable() const;

@@ -249,8 +249,6 @@ void OpenStoredFile::copy_to(const OpenFolder& folder, const OpenFolder::Name& n
     offset += piece.size();
   });
   write_envelope(out, file, header, body_size_, body_checksum_);
-  if (struct stat status{}; ::fstat(in_.get(), &status) == 0)
-    ::futimens(out.get(), std::array{status.st_atim, status.st_mtim}.data());
   sync(out, file);
 }
 

@@ -53,7 +53,7 @@ class OpenStoredFile {
   base::Bytes peek(std::size_t offset, std::size_t size) const;  // Into the body, with no check.
   // In pieces. It throws after the last if they are not what was written.
   void read_body(const std::function<void(std::span<const std::byte>)>& take) const;
-  // Like write_stored_file(), with this header or its own. The copy has the same time.
+  // Like write_stored_file(), with this header or its own.
   void copy_to(const OpenFolder& folder, const OpenFolder::Name& name,
                std::span<const std::byte> header = {}) const;
 

@@ -158,6 +158,19 @@ TEST(KeptCheckpoints, GiveWayOldestFirstBeforeASaveIsRefusedForRoom) {
   EXPECT_EQ(job.restored(), "mark 3");
 }
 
+TEST(KeptCheckpoints, AreTouchedBeforeAPurgeWouldTakeThemAndKeepTheirAge) {
+  KeepingJob job;
+  job.settings.keep_interval = 1h;
+  job.save_each(1, 2);
+  const FoundCheckpoint kept = with_mark(job.disks(), 1);
+  const auto last_week = fs::file_time_type::clock::now() - 7 * 24h;
+  const std::array files = {kept.files_of(0).front(), kept.files_of(0).front().parent_path()};
+  for (const fs::path& file : files) fs::last_write_time(file, last_week);
+  EXPECT_EQ(with_mark(job.disks(), 1).description.saved_at, kept.description.saved_at);
+  job.save_each(3, 3);
+  for (const fs::path& file : files) EXPECT_TRUE(fs::last_write_time(file) > last_week + 24h);
+}
+
 TEST(GoingBack, HoldsItsSourceUntilReleasedAndKeepsNewerOnesUntilAnotherIsKept) {
   KeepingJob job;
   job.save_each(1, 2);
