@@ -105,25 +105,30 @@ Each node then noted its intake, its backlog and its padding at every heartbeat.
 A port was tested if it had 50 ms of backlog at under 0.6 of the guessed 1 Gbit/s. A healthy port in a sum holds about that much, so each node was tested sooner or later: three of 64 in five timesteps.
 Each of them sent 10 to 30 MB of padding, and in a ring all wait for that. On a slower host more nodes reach that backlog, which would explain why the idle machine did worse than the busy one.
 
-A guess is no evidence. So without a `bandwidth`, a port must now fall short of the most that it or a neighbour has carried. Links are still held against the guess, since their trains are short.
+A guess is no evidence. So without a `bandwidth`, a port is now tested only if it carries under half of the most that it or a neighbour has carried. The test itself is as it was.
 
 | `benchmarks/against-open-mpi 8x8 4 gridcast`, three runs each, on eight cores | before | after |
 | --- | --- | --- |
-| The first broadcast, s | 4.16, 4.15, 3.87 | 2.69, 2.72, 2.71 |
-| The twelve sums | 2.13 to 4.27, three of them over 2.9 | 2.13 to 2.30 |
-| The twelve timesteps | 4.97 to 9.07, five of them over 5.7 | **4.97 to 5.58** |
+| The first broadcast, s | 4.16, 4.15, 3.87 | 2.71, 2.71, 2.69 |
+| The twelve sums | 2.13 to 4.27, three of them over 2.9 | 2.15 to 2.39 |
+| The twelve timesteps | 4.97 to 9.07, five of them over 5.7 | **4.98 to 5.54** |
 
-The two builds did not take turns. The aim is 5.7 s, which is 0.13 of [Open MPI's 43.6](../measurements/mpi-and-threads-on-an-idle-machine.md). The first broadcast still loses 0.55 s, probably to the links' trains and to windows that go out at the guessed rate.
+The two builds did not take turns. The aim is 5.7 s, which is 0.13 of [Open MPI's 43.6](../measurements/mpi-and-threads-on-an-idle-machine.md).
 
-**What it costs.** A port that is slow from the start holds everybody to its rate, so there might be no faster peak to hold it against. But its neighbours take in their first windows at full speed.
-On 4x4 kernel links, a port at a fifth was named before and after. I also simulated 4x4 at 2, 12.5 and 50 MB/s, with sums alone and with broadcasts, for three timesteps:
+**What it costs.** A port that is slow from the start holds everybody to its rate, so there might be no faster peak to hold it against. But its neighbours take in their first windows faster.
+I simulated 4x4 at five rates from 2 to 250 MB/s, with sums, broadcasts or both. That is 15 healthy jobs, and 45 with one port at 0.4, 0.1 or 0.02.
 
-| a port that is slow from the start | named before | after | |
-| --- | --- | --- | --- |
-| At a tenth, in, out or both; at a fiftieth | 23 of 24 | 23 of 24 | Sooner in 18, and later in 4. |
-| At 0.4 | 3 of 6 | **1 of 6** | The two jobs that no longer name it ended sooner all the same. |
+| | healthy jobs together, s | slow ports named | median time until then, s | at over twice their share |
+| --- | --- | --- | --- | --- |
+| Before | 71 | 30 | 10.8 | 0 |
+| The test too goes by the peak (`96819cdf`) | 43 | 28 | 10.7 | **11** |
+| **Only the suspicion does** | 43 | 30 | **16.8** | 0 |
 
-The six healthy jobs took 2.8 to 13.9 s before, and 2.8 to 7.4 after.
+I first kept the second line, after trying only rates up to 50 MB/s. At 1 Gbit/s the first windows are too short to make a peak, so the neighbours' padding must go on to find one.
+The 45 slow jobs took no longer for the later naming: 3,110 s together, against 3,232.
+
+**Not kept: the same for links' trains.** They are what the first broadcast still loses: without them it took 2.10 to 2.16 s, against 2.68 to 2.70 in turn. But simulated at 1 Gbit/s, a link at a tenth from the start
+was then never found in three jobs of four, which took up to five times as long.
 
 Not built: one node's test could stand for all, by word of mouth. The first broadcast would still pay for it, and a slow port's own test would excuse its neighbours from theirs.
 

@@ -38,9 +38,8 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
 
   const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
   const double rate = kKilo * latest_.port;
-  const double healthy = rate_to_test_against();
-  const bool is_peak = (has_been_loaded_ && !bears_out_setting()) || healthy < full_rate();
-  const double expected = fraction(share_) * (is_peak ? kSureShare : 1) * healthy;
+  const bool is_peak = has_been_loaded_ && !bears_out_setting();
+  const double expected = fraction(share_) * (is_peak ? kSureShare : 1) * full_rate();
   const std::int64_t out = router_.bytes_out();
   const std::int64_t sent = out - std::exchange(bytes_out_, out);
   const double rate_out = rate_of(sent, time);
@@ -53,20 +52,23 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   quiet_for_ = moves ? Duration() : quiet_for_ + time;
   const bool was_loaded = test_.wants_padding();
   const bool has_backlog = rate_out < IntakeTest::kSlow * expected &&
-                           rate_of(own_backlog(), timeouts_.late_answer()) > rate;
+                           rate_of(own_backlog(), timeouts_.late_answer()) > rate &&
+                           !falls_short_only_of_guess(std::max(rate, rate_out));
   const bool is_pressed = quiet_for_ < timeouts_.late_hello() && links.size() > 1 &&
                           router_.ports() == 1 && (was_loaded || has_backlog) &&
                           std::ranges::none_of(links, shares_network);
   const IntakeTest::Beat beat{rate, expected, is_pressed, time};
-  if (!was_loaded) load_.watch(beat, rate_out, healthy);
-  const auto result = test_.on_heartbeat(
-      beat, now,
-      was_loaded ? load_.on_heartbeat(links, beat, rate_out, healthy, now) : IntakeTest::Load());
+  if (!was_loaded) load_.watch(beat, rate_out, full_rate());
+  const auto result =
+      test_.on_heartbeat(beat, now,
+                         was_loaded ? load_.on_heartbeat(links, beat, rate_out, full_rate(), now)
+                                    : IntakeTest::Load());
   if (test_.wants_padding() && !was_loaded) load_.begin(links, test_.usual_rate(), now);
   if (!result) return false;
   // That may show that no port here is any faster, and then the test asked too much.
+  const double asked = full_rate();
   note_loaded(0, result->rate);
-  if (full_rate() < kAlike * healthy) test_.forget_failure();
+  if (full_rate() < kAlike * asked) test_.forget_failure();
   const double share = result->rate / full_rate();
   if (!result->is_slow || share >= IntakeTest::kSlow * fraction(share_)) return false;
   penalty_.relapse(Timers::kMemory, now);
@@ -149,6 +151,14 @@ void PortWatch::note_loaded(double link, double port) {
   hear(own_ = higher(own_, {in_kilo(link), in_kilo(router_.ports() > 1 ? link : port)}));
 }
 
+// A test's padding holds up every call for seconds, and against a guess that is too high each
+// healthy port would have one in its turn. See journal/decisions/measuring-links.md.
+bool PortWatch::falls_short_only_of_guess(double rate) const {
+  const double peak = kKilo * known_.port;
+  return router_.speed().is_guess && peak < kAlike * router_.speed().bytes_per_second &&
+         rate >= IntakeTest::kSlow * kSureShare * peak;
+}
+
 bool PortWatch::bears_out_setting() const {
   const double setting = router_.speed().bytes_per_second / kKilo;
   return known_.port >= kAlike * setting && known_.link <= setting / kAlike &&
@@ -159,13 +169,6 @@ double PortWatch::full_rate() const {
   const double setting = router_.speed().bytes_per_second;
   if (bears_out_setting()) return setting;
   return std::max(kKilo * known_.port, has_been_loaded_ ? 1 : setting);
-}
-
-// A test's padding holds up every call for seconds. Against a guess that is too high, each healthy
-// port would be tested in its turn. See journal/decisions/measuring-links.md.
-double PortWatch::rate_to_test_against() const {
-  if (!router_.speed().is_guess || bears_out_setting()) return full_rate();
-  return std::max(kKilo * known_.port, 1.0);
 }
 
 bool PortWatch::is_slow_for_a_link(double rate) const {

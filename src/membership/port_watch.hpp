@@ -57,8 +57,8 @@ class PortWatch {
   std::size_t own_backlog() const;  // In bytes.
   void pace_port();
   void forget_unused_share(double rate, Time now);
+  bool falls_short_only_of_guess(double rate) const;
   bool bears_out_setting() const;
-  double rate_to_test_against() const;
 
   fabric::Router& router_;
   const Timers& timeouts_;

@@ -46,6 +46,14 @@ TEST(RealPorts, AreNotTestedForFallingShortOfAGuess) {
   EXPECT_LT(time_with({.is_guess = true}), 2 * time_with({.bytes_per_second = 2e6}));
 }
 
+// Its neighbours are held to its rate too, so their padding must find what a port can carry.
+TEST(RealPort, ThatIsSlowFromTheStartGetsItsTrueShareWithNoBandwidthGiven) {
+  LongSums run({.speed = {.is_guess = true}, .emulated = false, .elements = 1 << 22, .sums = 2});
+  run.at(0s, [&] { run.simulation.slow_port(node_id(5), 0.02); });
+  run.run();
+  EXPECT_THAT(run.rates.back(), testing::MatchesRegex("port 5 at [1-3]%"));
+}
+
 // A train would have to wait behind the link's backlog, so the backlog itself must be timed.
 TEST(RealLinks, ThatAreSlowAreMeasuredByTheirBacklog) {
   const std::size_t digest = Calm(kRealJob).digest;

@@ -86,7 +86,7 @@ INSTANTIATE_TEST_SUITE_P(
          .setting = 125e6,
          .real_rate = 12.5e6,
          .cells = 780'000,
-         .timesteps = 1,
+         .timesteps = 2,
          .inward = 0.1,
          .outward = 0.1,
          .setting_is_guess = true},
