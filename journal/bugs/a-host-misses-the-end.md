@@ -26,6 +26,15 @@ They had one fault in common: each sender guessed who would not need a letter. N
 That rule at first left a messenger in 2 of 25 runs with no fault, on six hosts with slow disks. So a launcher now waits for those in reach to confirm what they have written, and the simulator checks that.
 That check at first also failed 136 of 100,000 schedules in which a stop met the start or the finish. Some disk then lacks the end, so the letter is due, and the check now leaves those out. Such a messenger may stay for its day.
 
+That excuse hid letters to hosts whose disks did have the end, in 8 of 20,000 schedules. Such a host exits before the letter comes, so the messenger stayed for its day, and under systemd so did `resume`. The check now looks at each addressee's disk.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 7313 | With standbys, a stop came before any attempt. A host left without waiting for another that was just recording it. | It waits for those in reach that have a place, for at most the 2.5 s that it already had. |
+| 24410 | Without standbys, only a launcher that had begun waited for the others to confirm. | One that is still gathering waits too. |
+
+To wait for every host in reach, standbys with empty folders too, made such a stop take 2.5 s longer, and mended less.
+
 The scenes are in `tests/launch/simulation/scenes`. Under systemd, `resume` now stays to tell of a stop too. It changes its process's name, by which `gridcast stop` knows not to wait.
 
 **Still open** is a host with an empty folder, such as a standby that has never had a place, and was down at the end. It cannot tell a letter about its own run from one about an earlier run of that name, whose folder somebody has yet to empty.

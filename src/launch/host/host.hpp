@@ -138,6 +138,7 @@ class HostMachine {
   void note_wait(const std::string& why);
   void note_absent();
   bool is_recording_end() const;
+  bool is_another_confirming_end() const;
   bool has_failed_attempt() const;
   bool is_farewell_over() const;
   std::optional<EndLetter> end_letter() const;

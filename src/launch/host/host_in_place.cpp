@@ -107,7 +107,7 @@ StartVerdict HostMachine::gather_attempt() {
       launch_->ending.gave_up = std::exchange(verdict.why, "");
   } else if (state_ == HostState::preparing) {
     verdict = launch_->mpi.prepare();
-  } else if (!is_recording_end()) {
+  } else if (!is_recording_end() && !is_another_confirming_end()) {
     verdict.outcome = Outcome::given_up;
   }
   const bool knows_an_attempt = held.gossip.offer() || held.gossip.newest_offer() != nullptr;
@@ -216,16 +216,20 @@ void HostMachine::supervise() {
   if (is_recording_end() || held.gossip.is_thawing()) return;
   for (std::size_t at = 0; at < held.statuses().size(); ++at) {
     const bool counts = has_failed_attempt() ? held.gossip.is_in_reach(at) : !held.gossip.lost(at);
-    const LauncherStatus& other = held.statuses()[at];
-    if (counts && !other.idle) return;
-    // Its disk is about to confirm the end, and then it needs no letter.
-    if (own.named.knows_the_end && other.named.has_ended && !other.named.knows_the_end &&
-        other.named.disk.state() == named_->state && !other.saw_the_end && !other.left &&
-        held.gossip.is_in_reach(at)) {
-      return;
-    }
+    if (counts && !held.statuses()[at].idle) return;
   }
-  enter_closing(true);
+  if (!is_another_confirming_end()) enter_closing(true);
+}
+
+// Its disk is about to confirm the end, and then it needs no letter.
+bool HostMachine::is_another_confirming_end() const {
+  const HeldPlace& held = place();
+  const auto is_confirming = [&](const LauncherStatus& it, std::size_t at) {
+    return it.named.has_ended && !it.named.knows_the_end &&
+           it.named.disk.state() == named_->state && !it.saw_the_end && !it.left &&
+           held.gossip.is_in_reach(at);
+  };
+  return held.own.named.knows_the_end && !held.machines_that(is_confirming).empty();
 }
 
 void HostMachine::pass_on_stop_at_checkpoint() {

@@ -8,8 +8,16 @@
 #include "launch/host/run_pause.hpp"
 
 namespace gridcast::launch {
+namespace {
 
 using namespace std::chrono_literals;
+
+bool has_the_end(const HostStanding& host, const DiskReport& of_disk) {
+  const DiskReport& own = host.disk.report;
+  return own.listing.newest_run_record == of_disk.listing.newest_run_record && !own.is_provisional;
+}
+
+}  // namespace
 
 // It stays while the attempt's launchers do, since `gridcast stop` may be watching only this host.
 bool PlaceKeeper::is_paused() const {
@@ -97,6 +105,13 @@ bool PlaceKeeper::tell_of_end(int code) {
                                                               code == bootstrap::StopOrder::kSaved);
     return is_concerned && !it.standing.exit_code && it.silent_for < lost_after_;
   };
+  // One that is just recording the end would exit before a letter came, whose messenger would stay.
+  const DiskReport& disk = own_.disk.report;
+  const auto is_recording = [&](const HeardHost& it) {
+    return it.silent_for < lost_after_ && it.standing.place && !has_the_end(it.standing, disk);
+  };
+  if (disk.state() != storage::RunState::open && std::ranges::any_of(places_.hosts(), is_recording))
+    return false;
   return !own_.exit_code || std::ranges::none_of(places_.hosts(), is_untold);
 }
 
@@ -108,12 +123,9 @@ std::optional<EndLetter> PlaceKeeper::end_letter(const DiskReport& disk) const {
   std::map<std::string, std::uint16_t> ports;
   for (HostNumber host = 0; host < names_.size(); ++host) {
     const HostStanding& other = places_.hosts()[host].standing;
-    const bool has_the_end =
-        other.disk.report.listing.newest_run_record == disk.listing.newest_run_record &&
-        !other.disk.report.is_provisional;
     const bool is_pause = disk.state() == storage::RunState::open;
-    if (host != self_ &&
-        (is_pause ? !other.exit_code && disk.paused.contains(other.life) : !has_the_end))
+    if (host != self_ && (is_pause ? !other.exit_code && disk.paused.contains(other.life)
+                                   : !has_the_end(other, disk)))
       ports[names_[host]] = pool_.port;
   }
   return named.letter_to(std::move(ports), pool_.secret, disk);

@@ -59,16 +59,27 @@ class AMachineThatMissedTheEnd(TroubledRun, Site):
         late = self.start(1)
         self.assertIsNotNone(late.exit_code(PROMISED_SECONDS), late.output())
 
-    def test_hears_of_a_stop_under_systemd(self) -> None:
+    def assert_service_tells_of_a_stop(self, teller: int) -> None:
+        """It leaves once it has heard, maybe before a second teller has called. So each is tried alone."""
         self.entries = {at: ["sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"] for at in range(4)}
         self.go_on_without_it()
         self.assertIsNotNone(self.on(0, "stop").exit_code())
         for machine in self.machines.values():
             self.assertTrue(machine.says(f"to tell {self.host(1)}"), machine.output())
         self.end_what_the_services_left()
-        self.cut_power(2, 3)  # It may have exited before they call.
+        self.assertEqual([machine.exit_code(0) for machine in self.machines.values()], [None] * 3)
+        self.cut_power(*self.machines.keys() - {teller})
         self.assert_hears_of_it()
-        self.assert_all_end(STOPPED, 0, 1)
+        self.assert_all_end(STOPPED, teller, 1)
+
+    def test_hears_of_a_stop_under_systemd(self) -> None:
+        self.assert_service_tells_of_a_stop(0)
+
+    def test_hears_of_a_stop_from_the_service_of_a_host_that_was_not_asked(self) -> None:
+        self.assert_service_tells_of_a_stop(2)
+
+    def test_hears_of_a_stop_from_the_service_of_the_spares_host(self) -> None:
+        self.assert_service_tells_of_a_stop(3)
 
     @known_issue(
         "stop or signal",

@@ -20,7 +20,9 @@ class Play {
  public:
   explicit Play(const Scene& scene)
       : site_(scene), machines_(scene.machines()), mail_(scene.machines()) {
-    site_.on_state = [this](HostState state) {
+    site_.on_state = [this](std::size_t at, HostState state) {
+      if (state == HostState::closing || (state == HostState::telling && mail_[at].ends.empty()))
+        mail_[at].ends = ends_on_disks();
       if (next_ < events_.size() && events_[next_].when == state && !std::exchange(is_due_, true))
         strike_soon();
     };
@@ -54,7 +56,8 @@ class Play {
   struct Mail {  // It outlives a reboot.
     bool has_had_letter = false;
     bool has_told_the_end = false;
-    std::optional<Time> lost_at;  // When the machine, its disk or its `resume` last went down.
+    std::optional<Time> lost_at;       // When the machine, its disk or its `resume` last went down.
+    std::vector<storage::Stamp> ends;  // On each machine's disk, as this one began to part.
   };
 
   void resume(std::size_t at) {
@@ -74,12 +77,33 @@ class Play {
     machine.exit_code = code;
     if (code == 0 || code == StopOrder::kStopped) mail_[at].has_told_the_end = true;
     first_exit_at_ = std::min(first_exit_at_, world_.now());
-    if (letter && (events_.empty() || (events_.size() == 1 && was_asked_mid_run_)))
-      world_.complain("a messenger was left with no fault");
+    if (letter && is_needless(at, *letter)) world_.complain("a messenger was left with no fault");
     if (letter) deliver(at, machine.letter = std::make_shared<EndLetter>(*letter));
+    mail_[at].ends.clear();
     machine.restarts_soon = code == StopOrder::kUnavailable;
     if (machine.restarts_soon) mail_[at].lost_at = world_.now();
     world_.after(10s, [this, at] { machines_[at].restarts_soon ? resume(at) : void(); });
+  }
+
+  std::vector<storage::Stamp> ends_on_disks() const {
+    std::vector<storage::Stamp> ends(machines_.size());
+    for (std::size_t at = 0; at < ends.size(); ++at) {
+      const DiskReport disk = site_.folders.mounted_on(at).report(false);
+      if (!disk.is_provisional) ends[at] = disk.listing.newest_run_record;
+    }
+    return ends;
+  }
+
+  // A stop that meets the start or the finish may leave a disk without the end as others part. Only
+  // such a disk's machine may get a letter.
+  bool is_needless(std::size_t from, const EndLetter& letter) const {
+    const auto is_an_order = [](const TimedBlow& it) { return it.blow >= Blow::stop; };
+    if (events_.size() > 1 || !std::ranges::all_of(events_, is_an_order)) return false;
+    const auto had_the_end = [&](const std::string& host) {
+      return mail_[from].ends.at(machine_named(host)) == letter.disk.listing.newest_run_record;
+    };
+    return events_.empty() || was_asked_mid_run_ ||
+           std::ranges::any_of(letter.ports | std::views::keys, had_the_end);
   }
 
   void deliver(std::size_t at, const std::weak_ptr<EndLetter>& weak) {
@@ -121,7 +145,6 @@ class Play {
     const bool was_calm = passing_ == 0 && world_.now() > world_.changed_at + 20s;
     world_.changed_at = world_.now();
     asked_.reset();
-    // One that meets the start or the finish leaves some disk without the end.
     const Duration age = world_.now() - began_;
     was_asked_mid_run_ = event.blow >= Blow::stop && age > 4s && age < world_.scene.work;
     for (const std::size_t at : event.machines) {

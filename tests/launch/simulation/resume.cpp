@@ -285,7 +285,7 @@ void Resume::note_state() {
   if (std::exchange(noted_state_, state) == state) return;
   site_.world.tell(machine_, fmt::format("is {}", name_of(state)));
   ++site_.world.tally[fmt::format("entries to {}", name_of(state))];
-  site_.on_state(state);
+  site_.on_state(machine_, state);
 }
 
 void Resume::use_disk(const DiskTask& task) {

@@ -18,7 +18,7 @@ struct Site {
   Folders folders{world, command};
   Promises promises{world, folders};
   RankModel ranks{world, folders, promises};
-  std::function<void(HostState)> on_state = [](HostState) {};
+  std::function<void(std::size_t machine, HostState)> on_state = [](auto, auto) {};
 };
 
 class Resume : private HostActions {
