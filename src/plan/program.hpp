@@ -15,8 +15,7 @@
 namespace gridcast::plan {
 
 inline constexpr std::size_t kMaxPacketBytes = 256 << 10;
-// The most that the windows of a node's inlets may add up to. A reduce-scatter that has listeners
-// is a gather as well, which may have as much again.
+// The most that the windows of a node's inlets may add up to.
 inline constexpr std::size_t kMaxWindowBytes = 16 << 20;
 // What they come to where they are wide only for speed. A pause fills them, and as much again at
 // their writers, which must fit in a leader's memory (docs/settings.md).

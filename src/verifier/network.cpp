@@ -69,8 +69,6 @@ const char* defect(const plan::Step& step, const ProcessNetwork::Member& member,
 ProcessNetwork::ProcessNetwork(const plan::CommTopology& topology, const plan::Problem& problem,
                                std::span<const plan::Program> programs)
     : map_(topology.map) {
-  if (problem.collective == Collective::reduce_scatter && !problem.listeners.empty())
-    most_window_bytes_ *= 2;
   check_agreement(topology, problem, programs);
   packet_bytes_ = programs.front().packet_bytes;
   for (const NodeId node : nodes_with_programs(topology, problem))
@@ -136,9 +134,9 @@ void ProcessNetwork::claim_recv_channels(Member& member, const plan::Program& pr
       reject(Flaw::bad_window, "{} has windows of {} and {} bytes, for packets of {}",
              describe_channel(id), written, recv_channel.window, packet_bytes_);
     }
-    if (recv_channel.window > most_window_bytes_ - windows) {
+    if (recv_channel.window > plan::kMaxWindowBytes - windows) {
       reject(Flaw::bad_window, "the windows of {} add up to more than {} bytes",
-             shape().describe(member.node), most_window_bytes_);
+             shape().describe(member.node), plan::kMaxWindowBytes);
     }
     windows += recv_channel.window;
   }

@@ -80,7 +80,6 @@ class ProcessNetwork {
 
   const Map& map_;
   std::size_t packet_bytes_ = 0;
-  std::size_t most_window_bytes_ = plan::kMaxWindowBytes;
   std::vector<Member> members_;
   std::vector<Channel> channels_;
   std::vector<Process> lanes_;

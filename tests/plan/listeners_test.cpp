@@ -125,6 +125,19 @@ TEST(Listeners, TheVerifierRejectsOneThatKeepsNothing) {
   EXPECT_EQ(verifier::verify(world, problem, programs).flaw, verifier::Flaw::wrong_output);
 }
 
+// It is gathered as well, and the snake's windows are the widest.
+TEST(Listeners, ALongReduceScatterKeepsToTheUsualWindows) {
+  const Map map = with_spare_row({3, 4});
+  const CommTopology world = asking_for(holders_of(all_homes(map), map, Forwarding::router),
+                                        Collective::reduce_scatter, "snake");
+  const Problem problem = rooted_at_first_home(world, Collective::reduce_scatter, 1 << 27);
+  for (const Program& program : programs_for(world, heard(problem, map))) {
+    std::size_t windows = 0;
+    for (const ChannelEnd& inlet : program.recv_channels) windows += inlet.window;
+    EXPECT_LE(windows, kMaxWindowBytes);
+  }
+}
+
 TEST(Listeners, ASpareColumnOrRowAddsLittleToTheBusiestPort) {
   for (const Map& map : {with_spare_column({16, 17}), with_spare_row({17, 16})}) {
     for (const Forwarding forwarding : {Forwarding::router}) {
