@@ -269,3 +269,33 @@ The check of end states first made the largest search 170 million states, not 68
 
 **Runs.** The stricter tests on real processes passed five times each at a load of over 100, and those over TCP three times. So did CI's share of the schedules, once.
 Eight `mixed-edges` and two `mixed-anything` jobs, from seed 700, had no breach. One of them first crashed the narrowed check, which looked for a field that a launcher's log lacks.
+
+## Tightening what the last checks called looser
+
+This is the account of the model that made these changes, after `53782fb5`. **It is no verdict: nobody else has checked it yet.** No seed, workload or limit of an existing test was eased.
+
+| what was looser | what is demanded now | what that showed |
+| --- | --- | --- |
+| `replay_causes`: any keeper since the base, or anybody if none was known | The tester looks into the victim's memory as it strikes. That must hold an image or the digests of another lost rank. Its draft counts only while it is in a save. | The old account was also **wrong**: 3 of 8,000 schedules failed on `53782fb5` (749, 2255 and 4618 of `replays`), since a stand-in had the copy, as the design allows. Those three are excused now. |
+| `replay_causes`: random inputs in an open batch, judged by the script | Some rank must have had a random number in a batch that has not ended. Outside a batch, it must have had one since the base. | Nothing. At first I counted only a batch that had ended for the second, and schedule 72 found a newcomer that differs in the open one. |
+| `replay_causes`: a spoilt timestep, judged by the script | Some rank must have begun the call or the message that spoils it. | Nothing. |
+| `replay_causes`: no spare is left | Unchanged. It holds only if the tester counts more lost nodes without a taker than idle ones, which is the manual's cause. | Of 1,200 schedules, it held at no replay that succeeded. |
+| The ocean's restored steps, as ranges | The ranges stay, since the timer chooses. Each test also runs with a save before every timestep, and demands exactly step 50, or 25. The picture on a full disk also has a job that makes no step, with exactly 25. | Nothing. |
+| The ocean's takeovers never went back | A build that declares nothing replayable must start from exactly 0, 25 and 50. | Nothing. My first aim was at the last step of a save in one run of five, since the victim may or may not have prepared the call that the first death fails. It is one commit earlier now. |
+| `tools/ocean-campaign` did not aim at restores | `--go-back` plays that build, aims at each commit of a restore, and at the save after it. `make test` runs both forms. | Nothing in 72 deaths. A `record-size` of 1 kB was tried first, but ranks then still went home by a replay, so the aim missed. |
+| The hung newcomer's 700 s | It must be replaced 0 to 2 s after promise 15's limit, for each of its three terms. | It is 1.1 s after. I first allowed 1 s, before I had read that the waiting nodes tell each other once a second. |
+| The verifier's doubled windows | The doubling is gone, and a new test holds the widest plan to the bound. | None of 819 long plans with listeners, on up to 33x32, has over 11.4 of the 16 MiB. The gather adds at most 17 packets. |
+| `general`'s 540 parts | It has 600 again. The newer families add to the mix, so a count of 1,000 plays 1,060. | |
+| `hears_of_a_stop_under_systemd` | All three services must still run after the stop. Each, as the only one left, must tell the late machine and then exit, in a test of its own. | The first form passed 4 of 4 runs, but is a race: the late machine may leave before a second teller calls, which then stays for its day. **That is not mended.** |
+| "No messenger without a fault" | A stop near the start or the finish excuses a letter only to a machine whose disk lacked the end as the sender began to close. | **Two bugs**, [now fixed](../bugs/a-host-misses-the-end.md). I first judged the disk at the sender's exit. Then 3 of 100,000 still failed, with a disk that got the end after the sender had closed. |
+
+These needed no change, since earlier commits had put them back:
+
+- `tools/replay-campaign` has had endless faults, with disks too, since `905f8fd2`. That commit also brought back the test that a replaying rank is excused only one failure.
+- The launchers' simulator excuses a lost letter only for a host that had heard and then went down, or if all who saw the end did.
+- The ocean's files have a read error in the new format, and a kill and a full disk at the last picture with a disk. `LostPartner` has "all have landed".
+
+**Still looser or wide:** majorities on real processes, and the two-machine cases above. `random_names` still forces a recovery. The launchers' checker still counts a refused host's last report.
+`replay_causes` excuses two deaths by the script's trades, whoever the two are, and any death in the 5% of schedules with a short record. Of 1,200 schedules, 77 and 74 replays succeeded under those two excuses.
+
+**Runs.** 5,000 schedules of replays pass, and so do 100,000 of the launchers. Of 10,000 with `--prepare`, seed 1000521 fails, as on `53782fb5`: a latecomer that is displaced while it records the finish waits, which is a known issue.

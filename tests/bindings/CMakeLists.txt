@@ -19,6 +19,11 @@ if(TARGET ocean)
                              > mortal_ocean.cpp)
   add_executable(mortal_ocean mortal_ocean.cpp)
   target_link_libraries(mortal_ocean PRIVATE ocean)
+  # It declares no timestep replayable, so every death and every move sends all ranks back.
+  add_custom_command(OUTPUT unreplayed_ocean.cpp DEPENDS ${ocean_main} VERBATIM
+                     COMMAND sed "s/, gridcast::replayable//" ${ocean_main} > unreplayed_ocean.cpp)
+  add_executable(unreplayed_ocean unreplayed_ocean.cpp)
+  target_link_libraries(unreplayed_ocean PRIVATE ocean)
 endif()
 
 gridcast_script_tests(bindings languages_test.py)

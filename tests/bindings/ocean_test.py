@@ -1,5 +1,6 @@
 """The ocean example ends with the same bits, whatever happens to its nodes on the way."""
 import re
+import shutil
 import sys
 
 from processes import BUILD, SOURCE, ProcessTest, main
@@ -48,15 +49,37 @@ class Ocean(ProcessTest):
         self.assertEqual((output.count("takes over"), output.count("go back")), (2, 0), output)
         self.check_same_ending(output, grid="1x1", steps=100, tile="47x61")
 
-    def check_kill(self, rank):
-        # Only the first incarnation strikes itself, in its 140th collective, near step 60.
+    def check_steps_of_takeovers(self, program: str, commits: tuple[int, int], steps: list[str]) -> None:
+        """With a save before each timestep, the library's timer has nothing to choose."""
+        strike = 'case $GRIDCAST_PROCESS in 0) export $0:{};; 12) export $0:{};; esac; exec "$@"'.format(*commits)
+        output = self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--spares", "column", "--ranks-per-node", 3,
+                              "--checkpoints", "memory", "--save-every", 1, "--", "sh", "-c", strike,
+                              "GRIDCAST_STRIKE=kill:prepared", self.built(program), "rough", 100, "47x61")
+        self.assertEqual(re.findall(r"starting from step (\d+)", output), steps, output)
+        self.assertEqual(output.count("takes over"), 2, output)
+        self.check_same_ending(output, grid="1x1", steps=100, tile="47x61")
+
+    def test_a_replay_begins_at_the_newest_checkpoint(self) -> None:
+        self.check_steps_of_takeovers("examples/ocean_model", (110, 220), ["0", "25"])
+
+    def test_takeovers_that_send_all_back_begin_at_the_newest_checkpoint(self) -> None:
+        self.check_steps_of_takeovers("tests/unreplayed_ocean", (109, 216), ["0", "25", "50"])
+
+    def kill_once(self, rank: int, commit: int, *options: object) -> str:
+        """Gives the step from which the job went on. Only the first incarnation strikes itself."""
         once = f'[ $GRIDCAST_RANK = {rank} ] && mkdir struck 2>/dev/null && export $0; exec "$@"'
-        output = self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--restarts", 1, "--",
-                              "sh", "-c", once, "GRIDCAST_STRIKE=kill:prepared:140",
+        output = self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--restarts", 1, *options, "--",
+                              "sh", "-c", once, f"GRIDCAST_STRIKE=kill:prepared:{commit}",
                               self.built("examples/ocean_model"), "rough", 150, 16)
-        # The library times the saves, at most 25 steps apart.
-        self.assertIn(int(re.findall(r"starting from step (\d+)", output)[1]), range(30, 66), output)
         self.check_same_ending(output)
+        return re.findall(r"starting from step (\d+)", output)[1]
+
+    def check_kill(self, rank):
+        # That is near step 60. The library times the saves, at most 25 steps apart.
+        self.assertIn(int(self.kill_once(rank, 140)), range(30, 66))
+        for folder in "rough", "calm", "struck":
+            shutil.rmtree(self.folder / folder)
+        self.assertEqual(self.kill_once(rank, 209, "--checkpoints", "memory", "--save-every", 1), "50")
 
     def test_a_killed_node_comes_back_and_the_bits_are_the_same(self):
         self.check_kill(rank=4)
@@ -91,6 +114,12 @@ class Ocean(ProcessTest):
     def test_every_kind_of_death_changes_no_bit_and_needs_no_disk(self) -> None:
         self.built("examples/ocean_model")
         output = self.execute(sys.executable, SOURCE / "tools/ocean-campaign", "--build", BUILD, "--grid", "3x4", "--deaths", 1)
+        self.assertIn("the same bits", output)
+
+    def test_deaths_in_restores_change_no_bit_and_need_no_disk(self) -> None:
+        self.built("tests/unreplayed_ocean")
+        output = self.execute(sys.executable, SOURCE / "tools/ocean-campaign", "--build", BUILD, "--grid", "3x4",
+                              "--deaths", 1, "--go-back")
         self.assertIn("the same bits", output)
 
 

@@ -111,14 +111,37 @@ TEST_F(HeldWorld, PausesTheTimeoutForANewcomerThatIsSlowToStart) {
   EXPECT_THAT(failures_, testing::IsEmpty());
 }
 
-TEST_F(HeldWorld, ReplacesANewcomerThatHasHung) {
+class HungNewcomer : public HeldWorld {
+ protected:
+  void expect_it_replaced_after(Duration limit, int timestep = 1) {
+    setup_.patience = limit + 100s;
+    newcomers_delays_ = {2 * limit};
+    std::map<EventKind, Time> first;
+    on_event_ = [&](NodeId, const Event& event) { first.emplace(event.kind, simulation_->now()); };
+    die_in(timestep);
+    run();
+    ASSERT_THAT(hung_, testing::SizeIs(1));
+    EXPECT_THAT(failures_, testing::IsEmpty());
+    const std::chrono::duration<double> late =
+        first.at(EventKind::hung_rank) - first.at(EventKind::held) - limit;
+    EXPECT_NEAR(late.count(), 1, 1);  // The others tell each other once a second that they wait.
+  }
+};
+
+TEST_F(HungNewcomer, IsReplacedAfterTenMinutes) {
   setup_.timeouts.hang = 5s;
-  setup_.patience = 700s;
-  newcomers_delays_ = {1000s};
-  die_in(1);
-  run();
-  EXPECT_THAT(hung_, testing::SizeIs(1));
-  EXPECT_THAT(failures_, testing::IsEmpty());
+  expect_it_replaced_after(10min);
+}
+
+TEST_F(HungNewcomer, IsReplacedAfterTheTimeoutIfThatIsLonger) {
+  setup_.timeouts.hang = 12min;
+  expect_it_replaced_after(12min);
+}
+
+TEST_F(HungNewcomer, GetsTwiceTheCheckpointsAgeMore) {
+  setup_.timeouts.hang = 5s;
+  computing_ = 4s;
+  expect_it_replaced_after(10min + 2 * computing_, 0);
 }
 
 // The spares have no result yet as they report. The decision itself commits their first.

@@ -18,11 +18,12 @@ Sequence era_of(Sequence number) { return number / engine::first_number_of(1); }
 }  // namespace
 
 ReplayCauses::ReplayCauses(const ReplayScript& script, RankTable first, bool is_record_short,
-                           Verdict& verdict)
+                           Verdict& verdict, KeptOn kept_on)
     : script_(script),
       first_(std::move(first)),
       is_record_short_(is_record_short),
-      verdict_(verdict) {
+      verdict_(verdict),
+      kept_on_(std::move(kept_on)) {
   for (Rank rank = 0; rank < first_.size(); ++rank)
     home_held_by_[first_.home(rank)] = first_.home(rank);
 }
@@ -32,7 +33,7 @@ void ReplayCauses::on_struck(NodeId node) { lose(node, false); }
 void ReplayCauses::lose(NodeId node, bool is_move) {
   idle_since_.erase(node);
   const auto held = home_held_by_.extract(node);
-  if (held) losses_.push_back({held.mapped(), is_move});
+  if (held) losses_.push_back({held.mapped(), is_move, kept_on_(node)});
 }
 
 void ReplayCauses::on_event(NodeId node, const Event& event, Time now) {
@@ -116,6 +117,7 @@ void ReplayCauses::on_going_back(Sequence era, Epoch epoch) {
   is_restored_ = false;
   base_.reset();
   beginnings_.clear();
+  latest_ = {};
 }
 
 void ReplayCauses::note_keepers(NodeId node, const std::vector<Rank>& keepers, Time now) {
@@ -125,6 +127,15 @@ void ReplayCauses::note_keepers(NodeId node, const std::vector<Rank>& keepers, T
 
 void ReplayCauses::on_beginning(int step, Time now) {
   if (is_restored_) beginnings_.emplace(step, now);
+}
+
+void ReplayCauses::on_spoiling(int step) {
+  if (is_restored_) latest_.spoilt = std::max(latest_.spoilt, step);
+}
+
+void ReplayCauses::on_random_number(int step, bool is_provisional) {
+  int& latest = is_provisional ? latest_.had_provisional_number : latest_.had_random_number;
+  if (is_restored_) latest = std::max(latest, step);
 }
 
 void ReplayCauses::on_begun(int step, const Outcome& outcome) {
@@ -154,26 +165,22 @@ std::string_view ReplayCauses::cause() const {
   if (!base_) return "no_timestep_had_saved";
   if (beginnings_.contains(static_cast<int>(script_.timesteps.size())))
     return "the_timesteps_were_over";
-  const auto is_spoilt = [](const DrawnTimestep& step) { return step.spoiler != Spoiler::none; };
   const std::optional<Rank> random = script_.rank_with_random_inputs;
   const auto is_random = [&](const Loss& loss) { return loss.home == first_.home(*random); };
-  const DrawnTimestep& latest = timesteps_since_base().back();
-  if (random && latest.batched_from <= latest.calls.size() &&
+  if (latest_.had_provisional_number > latest_.had_random_number &&
       std::ranges::any_of(in_open_call_, is_random))
     return kRandomInBatch;
   if (losses_.empty()) return {};
-  if (std::ranges::any_of(timesteps_since_base(), is_spoilt)) return "a_timestep_was_spoilt";
+  if (latest_.spoilt >= base_->step) return "a_timestep_was_spoilt";
   if (script_.calls_after_restore) return "a_call_after_the_restore";
   if (script_.changes_state_after_restore) return "a_change_after_the_restore";
-  const std::set<NodeId> homes = lost_homes();
-  if (random && std::ranges::any_of(losses_, is_random)) return "random_inputs";
+  if (std::max(latest_.had_random_number, latest_.had_provisional_number) >= base_->step &&
+      std::ranges::any_of(losses_, is_random))
+    return "random_inputs";
   if (spares_to_spare() < 0) return "no_spare_was_left";
   if (listeners_to_spare() < 0) return "no_spare_had_listened";
-  if (traded_blocks(homes)) return "a_sender_died_too";
-  for (const NodeId home : homes) {
-    if (std::ranges::any_of(homes, [&](NodeId other) { return may_keep(other, home); }))
-      return "a_keeper_died_too";
-  }
+  if (traded_blocks(lost_homes())) return "a_sender_died_too";
+  if (has_lost_a_keeper()) return "a_keeper_died_too";
   return is_record_short_ ? "the_record_was_at_its_bound" : "";
 }
 
@@ -196,9 +203,13 @@ std::ptrdiff_t ReplayCauses::listeners_to_spare() const {
   return listeners - std::ranges::count_if(losses_, needs_one);
 }
 
-// A rank has none yet just after its era's first base.
-bool ReplayCauses::may_keep(NodeId keeper, NodeId home) const {
-  return keeper != home && (!keepers_.contains(home) || keepers_.at(home).contains(keeper));
+bool ReplayCauses::has_lost_a_keeper() const {
+  const std::set<NodeId> homes = lost_homes();
+  return std::ranges::any_of(losses_, [&](const Loss& loss) {
+    return std::ranges::any_of(loss.kept, [&](Rank rank) {
+      return first_.home(rank) != loss.home && homes.contains(first_.home(rank));
+    });
+  });
 }
 
 bool ReplayCauses::traded_blocks(const std::set<NodeId>& homes) const {

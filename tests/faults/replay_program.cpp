@@ -117,6 +117,7 @@ Outcome ReplayProgram::begin_timestep(const DrawnTimestep& timestep) {
   const bool declares =
       timestep.spoiler != Spoiler::undeclared || timestep.undeclared_on != world_.rank();
   stage_.on_beginning(model_.step);
+  if (!declares) stage_.on_spoiling(model_.step);
   lines_.offered(model_.step, state());
   const Outcome outcome =
       world_.begin_timestep(state(), declares ? replayable : Timestep::ordinary);
@@ -142,6 +143,7 @@ Outcome ReplayProgram::make_batch(std::span<const TimestepCall> calls) {
   const auto [gave, got] = std::exchange(batch_, std::nullopt).value();
   Outcome end = batch.end();
   if (end && !outcome) stage_.complain("a batch has succeeded, though one of its calls failed");
+  if (end && script_.rank_with_random_inputs) stage_.on_random_number(model_.step, false);
   if (!tell(end, gave, got) || !script_.rank_with_random_inputs) return end;
   std::array all{shared_in_batch_, ~shared_in_batch_};
   if (world_.rank() == script_.rank_with_random_inputs) all[0] = random_number();
@@ -203,6 +205,7 @@ Outcome ReplayProgram::share_random_numbers() {
   const std::array mine{is_random ? random_number() : 0};
   std::vector<std::uint64_t> all(world_.size());
   const Outcome outcome = world_.allgather(mine, all);
+  if (outcome) stage_.on_random_number(model_.step, batch_.has_value());
   if (!outcome || !batch_) {
     if (outcome && all[world_.rank()] != mine[0])
       stage_.complain(fmt::format("rank {} got the result of another life's input", world_.rank()));
@@ -225,6 +228,7 @@ Outcome ReplayProgram::trade(bool crosses_a_save) {
 }
 
 Outcome ReplayProgram::spoil(Spoiler spoiler) {
+  if (spoiler > Spoiler::undeclared) stage_.on_spoiling(model_.step);
   if (spoiler >= Spoiler::messages) return trade(spoiler == Spoiler::crossed_save);
   std::array total{model_.digest};
   Outcome outcome;

@@ -22,6 +22,9 @@ class ReplayProgram {
     // Past the last timestep, `step` is their number, and the call is a plain save.
     virtual void on_beginning(int /*step*/) {}
     virtual void on_begun(int /*step*/, const Outcome& /*outcome*/) {}
+    virtual void on_spoiling(int /*step*/) {}  // Just before it does so.
+    // It has had one of the random rank's. One of a batch is provisional until the batch's end.
+    virtual void on_random_number(int /*step*/, bool /*is_provisional*/) {}
     virtual void on_restored(const Outcome& /*outcome*/) {}
     // `restores` must be the same on all ranks, though it depends on the faults.
     virtual void on_result(Rank rank, std::uint64_t digest, std::uint64_t restores) = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "checkpoint/checkpoint_store.hpp"
 #include "cpu_limit.hpp"
 #include "replay_program.hpp"
 #include "replay_saboteur.hpp"
@@ -46,7 +47,8 @@ class ReplayTrial {
       : story_(story),
         setup_(watched(draw_setup(seed))),
         script_(seed, setup_.ranks().size(), std::nullopt, may_batch),
-        causes_(script_, setup_.ranks(), setup_.record_bytes == kShortRecord, verdict_),
+        causes_(script_, setup_.ranks(), setup_.record_bytes == kShortRecord, verdict_,
+                std::bind_front(&ReplayTrial::take_ranks_kept_on, this)),
         simulation_(setup_, [this](sim::Process& process) { play(process); }) {
     if (has_messages) script_.add_messages(seed);
     if (has_faults) saboteur_.emplace(simulation_, setup_, causes_, verdict_);
@@ -73,7 +75,30 @@ class ReplayTrial {
  private:
   class Life final : public ReplayProgram::Stage {
    public:
-    Life(ReplayTrial& trial, sim::Process& process) : trial_(trial), process_(process) {}
+    Life(ReplayTrial& trial, sim::Process& process, const Communicator& world)
+        : trial_(trial), process_(process), world_(world) {
+      trial_.living_.emplace(process_.id().node, this);
+    }
+    Life(const Life&) = delete;
+    ~Life() override {
+      std::erase_if(trial_.living_, [this](const auto& life) { return life.second == this; });
+    }
+
+    // Those whose image or digests lie in this rank's memory.
+    void add_ranks_kept(std::set<Rank>& ranks) const {
+      const auto& store = checkpoint::CheckpointStore::of(client::Access::handle(world_));
+      const auto add = [&](const checkpoint::CheckpointShare& share) {
+        for (const checkpoint::Images* images : {&share.copies, &share.seconds, &share.escrow}) {
+          for (const PeerCount& image : images->list()) ranks.insert(image.peer);
+        }
+      };
+      add(store.confirmed);
+      if (may_be_saving_) add(store.draft);  // The others may have confirmed it.
+      const checkpoint::ReplayRecord& record = store.replay.record;
+      for (Rank rank = 0; rank < world_.size() && record.count_digests() > 0; ++rank) {
+        if (record.digests_of(rank) != nullptr) ranks.insert(rank);
+      }
+    }
 
     void write(const std::string& line) override {
       trial_.tell(line);
@@ -84,10 +109,18 @@ class ReplayTrial {
     void sleep(Duration duration) override { process_.sleep(duration); }
     void complain(const std::string& complaint) override { trial_.complain(complaint); }
     void on_beginning(int step) override {
+      may_be_saving_ = true;
       if (counts()) trial_.causes_.on_beginning(step, process_.now());
     }
     void on_begun(int step, const Outcome& outcome) override {
+      may_be_saving_ = false;
       trial_.causes_.on_begun(step, outcome);
+    }
+    void on_spoiling(int step) override {
+      if (counts()) trial_.causes_.on_spoiling(step);
+    }
+    void on_random_number(int step, bool is_provisional) override {
+      if (counts()) trial_.causes_.on_random_number(step, is_provisional);
     }
     void on_restored(const Outcome& outcome) override { trial_.causes_.on_restored(outcome); }
     void on_result(Rank rank, std::uint64_t digest, std::uint64_t restores) override {
@@ -104,7 +137,16 @@ class ReplayTrial {
 
     ReplayTrial& trial_;
     sim::Process& process_;
+    const Communicator& world_;
+    bool may_be_saving_ = false;
   };
+
+  std::set<Rank> take_ranks_kept_on(NodeId node) {
+    std::set<Rank> ranks;
+    while (const auto life = living_.extract(node)) life.mapped()->add_ranks_kept(ranks);
+    tell(fmt::format("node {} kept ranks {}", index(node), fmt::join(ranks, " ")));
+    return ranks;
+  }
 
   sim::Setup watched(sim::Setup setup) {
     setup.warn = [this](std::string_view text) { tell(fmt::format("warning: {}", text)); };
@@ -141,7 +183,7 @@ class ReplayTrial {
     process.checkpoints.timing.most_timesteps = 2 + setup_.seed % 5;
     if (setup_.seed % 3 == 0) process.checkpoints.timing.window = 300ms;
     Communicator world = process.join();
-    Life life(*this, process);
+    Life life(*this, process, world);
     const Outcome outcome = ReplayProgram(script_, world, life, ++lives_).run();
     if (outcome) return saboteur_ ? saboteur_->on_finished() : void();
     if (!needs_rejoin(outcome.error()) || !saboteur_ || !saboteur_->is_away(process.id().node))
@@ -160,6 +202,7 @@ class ReplayTrial {
   std::map<Rank, std::uint64_t> results_;
   std::map<Rank, std::uint64_t> restores_;
   long lives_ = 0;
+  std::multimap<NodeId, const Life*> living_;
   std::optional<ReplaySaboteur> saboteur_;
   sim::Simulation simulation_;
 };

@@ -268,11 +268,13 @@ class OceanFiles(JobTest):
     def test_a_full_disk_under_the_picture_spares_the_old_one_and_the_checkpoint(self) -> None:
         self.assertEnds(self.sail("sea", 25))
         picture = self.files("sea")["sea.png"]
-        (self.folder / "sea/sea.png.new").symlink_to("/dev/full")
-        self.assertIn("sea.png", self.assertEnds(self.sail("sea", 30, 16, 1), 1))
-        self.assertEqual(self.files("sea")["sea.png"], picture)
-        (self.folder / "sea/sea.png.new").unlink()
-        self.assertRegex(self.assertEnds(self.sail("sea", 30)), r"starting from step (2[5-9]|30)\n")
+        # A job that makes no step has no other to save. One that goes on may have stored any of its own.
+        for steps, stored in (25, "25"), (30, "(2[5-9]|30)"):
+            (self.folder / "sea/sea.png.new").symlink_to("/dev/full")
+            self.assertIn("sea.png", self.assertEnds(self.sail("sea", steps, 16, 1), 1))
+            self.assertEqual(self.files("sea")["sea.png"], picture)
+            (self.folder / "sea/sea.png.new").unlink()
+            self.assertRegex(self.assertEnds(self.sail("sea", steps)), rf"starting from step {stored}\n")
 
     def test_the_job_ends_when_a_rank_has_used_up_its_restarts(self):
         job = self.sail("sea", 60, 8, 1, restarts=0, strike="kill:prepared:25")
