@@ -53,7 +53,8 @@ class TheOcean(JobTest):
         for lost in 1, 2:
             shutil.rmtree(self.folder / f"disk-{lost}")
         archived, self.name = max(self.steps_in("archive")), "sea-2"
-        output = self.ending(self.go(self.ocean(archived + 10), "--from-checkpoint", "--source", "archive"))
+        source = "--source", "archive", "--source", self.steps_in("archive")[archived]
+        output = self.ending(self.go(self.ocean(archived + 10), "--from-checkpoint", *source))
         self.assertIn(f"starting from step {archived}\n", output)
 
         self.assertEnds(self.spawn(GRIDCAST, "checkpoints", *self.disks(), "--copy-to", "copy"))

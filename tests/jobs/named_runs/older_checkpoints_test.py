@@ -6,6 +6,8 @@ import shutil
 
 from harness import main, wait_until
 from named_runs.named_runs_test import NOT_FINISHED, NamedRunTest
+from network.sites_test import Site
+from troubled_run import TroubledRun
 
 
 class OlderCheckpoints(NamedRunTest):
@@ -96,6 +98,19 @@ class OlderCheckpoints(NamedRunTest):
         for source, text in (("checkpoint-1-0000000000000001-1", "has no checkpoint-"), ("nowhere", "holds a run")):
             self.assertIn(text, self.assertEnds(self.command("create", 0, "--from-checkpoint", "--source", source), 2))
         self.assertEqual(sorted(self.disk(0).rglob("*")), before)
+
+
+class ASmallDisk(TroubledRun, Site):
+    def test_with_room_for_two_checkpoints_refuses_no_save_and_keeps_its_machine(self) -> None:
+        self.plan(3, "--keep", 5, "--keep-interval", "0s", columns=2)
+        self.steer("bytes", 1 << 20)  # So a checkpoint takes 4 MiB of each disk.
+        mounts = self.enclosure("-m", "mkdir disk-1 && mount -t tmpfs -o size=9m none disk-1")
+        self.entries[1] = ["nsenter", "-t", mounts.pid, "-m", "-w"]
+        self.under_way()
+        self.assertTrue(self.goes_on(10), self.output())
+        self.assert_resumes(self.cut_power(), unless="no room|No space")
+        self.assertTrue(self.goes_on(10), self.output())
+        self.assertNotRegex(self.output(), "no room|No space|attempt 3")
 
 
 if __name__ == "__main__":
