@@ -20,7 +20,7 @@ bool DiskSteps::objects_to_archiving() const {
   const Duration pause = std::min(settings_.archive_interval, kLongestPauseOfArchive);
   return settings_.archive.empty() || !state_.archive_thread.wait({}) ||
          (state_.last_round && os::clock_now() < *state_.last_round + pause) ||
-         storage::is_recent(state_.older->archived_at, settings_.archive_interval);
+         storage::is_recent(state_.older->archive.archived_at, settings_.archive_interval);
 }
 
 void DiskSteps::archive_if_due() noexcept {
@@ -34,7 +34,13 @@ void DiskSteps::archive_if_due() noexcept {
                                     settings_.archive_interval};
   state_.archive_thread.post([round, older = state_.older, warn = settings_.log_warning] {
     try {
-      older->archived_at = storage::archive_part(round);
+      storage::archive_part(round, older->archive, [&] {
+        if (round.rank != 0) return;
+        warn(
+            fmt::format("the last checkpoint that was sent to {} lacks some ranks there. Do all "
+                        "machines share that folder?",
+                        round.archive.string()));
+      });
     } catch (const std::exception& error) {
       warn(fmt::format("a checkpoint was not archived in {}: {}", round.archive.string(),
                        error.what()));

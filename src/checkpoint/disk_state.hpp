@@ -6,9 +6,9 @@
 #include <memory>
 
 #include "gridcast/gridcast.hpp"
+#include "storage/archive.hpp"
 #include "storage/disk_errand.hpp"
 #include "storage/disk_thread.hpp"
-#include "storage/kept_checkpoints.hpp"
 
 namespace gridcast::checkpoint {
 
@@ -62,10 +62,10 @@ struct DiskWork {
   Time timed_from;           // For the thread's present work.
   std::shared_ptr<storage::FolderNames> disk;  // Known once a write or a claim has finished.
 
-  // See disk_keeping.cpp. The threads note when the newest was kept, and archived, or else 0.
+  // See disk_keeping.cpp. The threads note these.
   struct Older {
-    std::atomic<storage::UnixSeconds> kept_at = 0;
-    std::atomic<storage::UnixSeconds> archived_at = 0;
+    std::atomic<storage::UnixSeconds> kept_at = 0;  // Of the newest, or 0.
+    storage::ArchiveProgress archive;
   };
   const std::shared_ptr<Older> older = std::make_shared<Older>();
   bool is_keeping = false;  // The checkpoint that it last began to write.

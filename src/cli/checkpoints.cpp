@@ -69,24 +69,31 @@ std::string describe(const FoundCheckpoint& checkpoint) {
   return text;
 }
 
+// Returns whether it has found nothing wrong.
+bool verify(const CheckpointsOptions& options, const FoundCheckpoint& checkpoint) try {
+  const storage::OpenCheckpoint open(options.folders, checkpoint, options.name.empty());
+  fmt::print("{}", describe(open.found()));
+  const std::vector<std::string> flaws = open.flaws();
+  for (const std::string& flaw : flaws) fmt::print("  {}\n", flaw);
+  const bool is_whole = open.found().missing_ranks().empty();
+  if (flaws.empty()) fmt::print("  {}\n", is_whole ? "verified" : "its files here are sound");
+  return flaws.empty() && is_whole;
+} catch (const storage::CheckpointRemoved&) {
+  if (!options.name.empty()) throw;
+  return true;
+}
+
 int list(const CheckpointsOptions& options) {
+  std::vector<std::string> unlisted;
   std::vector<FoundCheckpoint> all =
-      options.name.empty() ? storage::find_checkpoints(options.folders)
+      options.name.empty() ? storage::find_checkpoints(options.folders, &unlisted)
                            : std::vector{storage::choose_checkpoint(options.folders, options.name)};
+  for (const std::string& flaw : unlisted) fmt::print(stderr, "gridcast: {}\n", flaw);
   if (all.empty()) throw std::runtime_error("there is no checkpoint there");
-  bool is_sound = true;
+  bool is_sound = unlisted.empty() || !options.verifies;
   for (const FoundCheckpoint& checkpoint : all) {
-    if (!options.verifies) {
-      fmt::print("{}", describe(checkpoint));
-      continue;
-    }
-    const storage::OpenCheckpoint open(options.folders, checkpoint, options.name.empty());
-    const std::vector<std::string> flaws = open.flaws();
-    fmt::print("{}", describe(open.found()));
-    for (const std::string& flaw : flaws) fmt::print("  {}\n", flaw);
-    const bool is_whole = open.found().missing_ranks().empty();
-    if (flaws.empty()) fmt::print("  {}\n", is_whole ? "verified" : "its files here are sound");
-    is_sound = is_sound && flaws.empty() && is_whole;
+    if (!options.verifies) fmt::print("{}", describe(checkpoint));
+    if (options.verifies && !verify(options, checkpoint)) is_sound = false;
   }
   return is_sound ? 0 : 1;
 }
@@ -122,16 +129,16 @@ Action define_checkpoints(CLI::App& command) {
       ->required()
       ->check(CLI::ExistingDirectory);
   CLI::Option* name = command.add_option("--name", options->name, "Only this checkpoint.");
-  CLI::Option* verify = command.add_flag(
+  CLI::Option* verifies = command.add_flag(
       "--verify", options->verifies, "Read every file. Exit with 1 if any is damaged or missing.");
   CLI::Option* copies = command
                             .add_option("--copy-to", options->copy_to,
                                         "Copy that checkpoint, or the newest, into this folder.")
                             ->type_name("FOLDER")
-                            ->excludes(verify);
+                            ->excludes(verifies);
   command.add_flag("--release", options->releases, "Let the run remove one that it went back to.")
       ->needs(name)
-      ->excludes(verify, copies);
+      ->excludes(verifies, copies);
   return [options, copies] {
     allow_a_descriptor_for_each_part();
     if (options->releases) return release(*options);

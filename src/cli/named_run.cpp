@@ -115,6 +115,8 @@ void name_the_run(launch::JobSpec& job) {
     throw std::invalid_argument("checkpoints: a named run keeps them on `disk`");
   if (settings.rejoin != config::RunId::none)
     throw std::invalid_argument("rejoin: `gridcast resume` finds the run by its name");
+  if (job.mpi != launch::MpiHost::none && !settings.archive.empty())
+    throw std::invalid_argument("archive: with --mpi, the restart files are the program's own");
   named.command = {settings.job_name, job.program, {}};
   for (const char* setting : kRecordedSettings) {
     if (std::string text = config::given_text(job.settings, setting); !text.empty())
@@ -178,8 +180,8 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint,
   const std::uint64_t run = found.run != 0 ? found.run : storage::random_name();
   // The same on each of the run's disks, if they are up to date.
   const storage::AttemptId attempt{is_used ? found.newest_claim.number + 1 : 0, run};
-  const storage::DiskName disk = folder.claim(run, attempt).disk;
   if (older) storage::go_back_to(*older, folder, attempt);
+  const storage::DiskName disk = folder.claim(run, attempt).disk;
   if (copied) storage::begin_run_from(*copied, folder, attempt);
   if (!is_used && !copied)
     folder.write_record({.run = run, .stamp = {attempt}, .disk_sets = {{disk}}}, disk);

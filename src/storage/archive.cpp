@@ -18,7 +18,8 @@ bool is_recent(UnixSeconds time, Duration interval) {
   return time != 0 && std::abs(passed) < std::chrono::duration<double>(interval).count();
 }
 
-UnixSeconds archive_part(const ArchiveRound& round) {
+void archive_part(const ArchiveRound& round, ArchiveProgress& progress,
+                  const std::function<void()>& on_partial) {
   const DiskRecord& record = round.confirmed;
   const PartId id{record.run, record.checkpoint.value(), round.rank};
   const OpenFolder::Name name = CheckpointFolder::file_of(id);
@@ -31,17 +32,21 @@ UnixSeconds archive_part(const ArchiveRound& round) {
   files.make();
   const KeptCheckpoints archive(files, record.run, KeptCheckpoints::kInAnArchive);
   const UnixSeconds newest = archive.newest_kept_at();
-  if (is_recent(newest, round.interval) || archive.lists(id.checkpoint)) return newest;
+  progress.archived_at = newest;
+  if (const auto last = std::exchange(progress.copied, {}); last && !archive.lists(*last))
+    on_partial();
+  if (is_recent(newest, round.interval) || archive.lists(id.checkpoint)) return;
   if (newest == 0) files.sync_those_above();
   archive.remove_partial_before(record.stamp);
   archive.begin(record.stamp);
   const OpenFolder::Name partial = archive.partial_folder_of(record.stamp);
   replace_file(files, partial / name.filename(),
                [&](const OpenFolder::Name& draft) { part.copy_to(files, draft); });
-  if (CheckpointFolder::ranks_among(files.names_in(partial)).size() < record.ranks) return newest;
+  progress.copied = id.checkpoint;
+  if (CheckpointFolder::ranks_among(files.names_in(partial)).size() < record.ranks) return;
   archive.complete(record.stamp, CheckpointDescription::of(record));
   archive.thin_out(round.most);
-  return unix_seconds_now();
+  progress.archived_at = unix_seconds_now();
 }
 
 }  // namespace gridcast::storage

@@ -7,6 +7,9 @@
 // 2. Once one is listed, there always is one, even while an old attempt's round goes on.
 #pragma once
 
+#include <atomic>
+#include <functional>
+
 #include "base/time.hpp"
 #include "storage/kept_checkpoints.hpp"
 
@@ -24,8 +27,14 @@ struct ArchiveRound {
 // Whether less than `interval` has passed. A time that is far ahead is of a clock that was wrong.
 bool is_recent(UnixSeconds time, Duration interval);
 
-// Returns when the newest was archived, as far as this rank has seen, or 0. It may block, and
-// throws std::runtime_error.
-UnixSeconds archive_part(const ArchiveRound& round);
+// What one rank knows from its earlier rounds.
+struct ArchiveProgress {
+  std::atomic<UnixSeconds> archived_at = 0;  // Of the newest, or 0. Any thread may read it.
+  std::optional<Stamp> copied;               // The checkpoint of the last, if it copied its part.
+};
+
+// It calls `on_partial` if its last round was left so. It may block, and throws std::runtime_error.
+void archive_part(const ArchiveRound& round, ArchiveProgress& progress,
+                  const std::function<void()>& on_partial);
 
 }  // namespace gridcast::storage

@@ -33,6 +33,10 @@ Kind kind_of_folder(const fs::path& checkpoint) {
 // One disk may describe a checkpoint of which another only has parts, so parts are sought last.
 class Search {
  public:
+  explicit Search(const std::vector<fs::path>& folders) {
+    for (const fs::path& folder : folders) look_in(folder);
+  }
+
   void look_in(const fs::path& given) {
     const OpenFolder files(given);
     if (!files.has({})) throw std::invalid_argument(given.string() + " is no folder");
@@ -49,7 +53,8 @@ class Search {
   std::vector<FoundCheckpoint> finish() {
     std::vector<FoundCheckpoint> all;
     for (auto& [key, checkpoint] : found_ | std::views::reverse) {
-      if (key.second == newest_[key.first].second) checkpoint.kinds.insert(Kind::newest);
+      if (newest_.contains(key.first) && key.second == newest_[key.first].second)
+        checkpoint.kinds.insert(Kind::newest);
       if (checkpoint.kinds.empty()) continue;  // Only a disk that is behind has it as its newest.
       std::map<std::uint64_t, std::uintmax_t> sizes;
       for (const Folder& folder : folders_) {
@@ -62,6 +67,20 @@ class Search {
     std::ranges::stable_partition(all,
                                   [](const auto& it) { return it.kinds.contains(Kind::newest); });
     return all;
+  }
+
+  // After finish(). Those of records count only if no other disk has one as new.
+  std::vector<std::string> flaws(const Stamp& newer_than = {}) const {
+    std::vector<std::string> lines;
+    for (const auto& [stamp, line] : unread_records_) {
+      const auto is_as_new = [&stamp = stamp](const auto& it) { return it.second.first >= stamp; };
+      if (std::ranges::none_of(newest_, is_as_new)) lines.push_back(line);
+    }
+    for (const auto& [stamp, line] : undescribed_) {
+      const auto is_it = [&stamp = stamp](const auto& it) { return it.first.second == stamp; };
+      if (stamp > newer_than && std::ranges::none_of(found_, is_it)) lines.push_back(line);
+    }
+    return lines;
   }
 
  private:
@@ -78,8 +97,8 @@ class Search {
 
   void look_at_disk(const fs::path& given) {
     const CheckpointFolder disk(given);
-    if (const std::optional<DiskRecord> record = newest_record_in(disk);
-        record && record->checkpoint) {
+    const std::optional<DiskRecord> record = newest_record_in(disk);
+    if (record && record->checkpoint) {
       note(CheckpointDescription::of(*record), {});
       newest_[record->run] = std::max(newest_[record->run], {record->stamp, *record->checkpoint});
     }
@@ -87,19 +106,25 @@ class Search {
       if (const auto stamp = CheckpointFolder::checkpoint_in(name))
         folders_.push_back({given / name, *stamp});
       const std::optional<Kind> kind = kind_within(name);
+      if (kind == Kind::kept && !record)
+        unread_records_.emplace(Stamp(),
+                                given.string() + " has no `confirmed-` file that can be read");
       if (kind && fs::is_directory(given / name)) look_among_kept(given / name, *kind);
     }
   }
 
-  // A live run may replace it between the listing and the reading. A damaged one hides no others.
-  static std::optional<DiskRecord> newest_record_in(const CheckpointFolder& disk) {
-    for (Stamp tried, stamp; (stamp = disk.list().newest_record) != tried; tried = stamp) {
+  // A live run may replace it between the listing and the reading.
+  std::optional<DiskRecord> newest_record_in(const CheckpointFolder& disk) {
+    Stamp tried;
+    std::string flaw;
+    for (Stamp stamp; (stamp = disk.list().newest_record) != tried; tried = stamp) {
       try {
         return disk.read_record(stamp);
-      } catch (const std::runtime_error&) {
-        continue;
+      } catch (const std::runtime_error& error) {
+        flaw = (disk.path() / CheckpointFolder::file_of(stamp)).string() + " " + error.what();
       }
     }
+    if (tried != Stamp()) unread_records_.emplace(tried, flaw);
     return std::nullopt;
   }
 
@@ -112,8 +137,11 @@ class Search {
       if (!stamp) continue;
       folders_.push_back({home / name, *stamp});
       if (is_partial) continue;
-      if (const auto description = CheckpointDescription::read(files, name))
+      if (const auto description = CheckpointDescription::read(files, name)) {
         note(*description, kind);
+      } else if (files.has(name)) {
+        undescribed_.emplace(*stamp, (home / name).string() + " has no whole description");
+      }
     }
   }
 
@@ -140,6 +168,8 @@ class Search {
   std::map<std::pair<std::uint64_t, Stamp>, FoundCheckpoint> found_;  // By run and stamp.
   std::map<std::uint64_t, std::pair<Stamp, Stamp>> newest_;  // By run: a record, and what it names.
   std::vector<Folder> folders_;
+  std::map<Stamp, std::string> unread_records_;
+  std::map<Stamp, std::string> undescribed_;
 };
 
 std::vector<std::uint64_t> ranks_outside(const std::set<std::uint64_t>& here, std::uint64_t ranks) {
@@ -203,14 +233,25 @@ void FoundCheckpoint::use_part_among(std::span<const File> files, std::uint64_t 
       fmt::format("rank {}'s part of {} is not whole: {}", rank, name(), flaw));
 }
 
-std::vector<FoundCheckpoint> find_checkpoints(const std::vector<fs::path>& folders) {
-  Search search;
-  for (const fs::path& folder : folders) search.look_in(folder);
-  return search.finish();
+std::vector<FoundCheckpoint> find_checkpoints(const std::vector<fs::path>& folders,
+                                              std::vector<std::string>* flaws) {
+  Search search(folders);
+  std::vector<FoundCheckpoint> found = search.finish();
+  if (flaws != nullptr) *flaws = search.flaws();
+  return found;
 }
 
 FoundCheckpoint choose_checkpoint(const std::vector<fs::path>& folders, std::string_view name) {
-  std::vector<FoundCheckpoint> found = find_checkpoints(folders);
+  Search search(folders);
+  std::vector<FoundCheckpoint> found = search.finish();
+  if (name.empty()) {
+    const bool is_known = !found.empty() && found.front().kinds.contains(Kind::newest);
+    const Stamp last = found.empty() ? Stamp() : found.front().description.checkpoint;
+    const auto flaws = search.flaws(is_known ? Stamp{{UINT64_MAX}} : last);
+    if (!flaws.empty())
+      throw std::invalid_argument(flaws.front() +
+                                  ", so the newest is not known. Name a checkpoint");
+  }
   std::erase_if(found,
                 [&](const FoundCheckpoint& it) { return !name.empty() && it.name() != name; });
   const std::string where = folders.size() == 1 ? folders.front().string() : "those folders";
@@ -239,7 +280,7 @@ OpenCheckpoint::OpenCheckpoint(const std::vector<fs::path>& folders, FoundCheckp
       return it.description.run == found_.description.run &&
              (follows ? it.kinds.contains(Kind::newest) : it.name() == found_.name());
     });
-    if (same == now.end()) throw std::runtime_error(found_.name() + " has just been removed");
+    if (same == now.end()) throw CheckpointRemoved(found_.name() + " has just been removed");
     if (same->places == found_.places) return;
     found_ = std::move(*same);
   }
@@ -280,15 +321,23 @@ void OpenCheckpoint::use_part(std::uint64_t rank,
 
 void OpenCheckpoint::copy_parts(const OpenFolder& files, const OpenFolder::Name& folder,
                                 const CheckpointDescription& as) const {
+  std::string flaw;
   for (const std::uint64_t rank : files_ | std::views::keys) {
     const PartId id{as.run, as.checkpoint, rank};
-    use_part(rank, [&](const OpenStoredFile& part) {
-      replace_file(
-          files, folder / CheckpointFolder::file_of(id).filename(),
-          [&](const OpenFolder::Name& draft) { part.copy_to(files, draft, base::encode(id)); });
-    });
+    try {
+      use_part(rank, [&](const OpenStoredFile& part) {
+        replace_file(
+            files, folder / CheckpointFolder::file_of(id).filename(),
+            [&](const OpenFolder::Name& draft) { part.copy_to(files, draft, base::encode(id)); });
+      });
+    } catch (const std::system_error&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      flaw = error.what();  // Another disk may add that part, and lack the rest.
+    }
   }
   files.sync(folder);
+  if (!flaw.empty()) throw std::runtime_error(flaw);
 }
 
 // The description comes first, so that a copy that is cut short shows what it lacks.

@@ -40,17 +40,23 @@ struct FoundCheckpoint {
 };
 
 // Each folder may be a run's disk, an archive, a folder within those, or a copy of one checkpoint.
-// A run's newest comes first.
-std::vector<FoundCheckpoint> find_checkpoints(const std::vector<std::filesystem::path>& folders);
+// A run's newest comes first. `flaws` gets a line for each that no file describes any more.
+std::vector<FoundCheckpoint> find_checkpoints(const std::vector<std::filesystem::path>& folders,
+                                              std::vector<std::string>* flaws = nullptr);
 // The one that has this name, or with none the newest. Throws std::invalid_argument if there is no
-// such checkpoint, or if several runs have one.
+// such checkpoint, if several runs have one, or if a newer one may lie behind a flaw.
 FoundCheckpoint choose_checkpoint(const std::vector<std::filesystem::path>& folders,
                                   std::string_view name = {});
+
+struct CheckpointRemoved : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // It has all the files open, so a live run may go on to remove them.
 class OpenCheckpoint {
  public:
-  // The run may replace its newest before that is open. This then throws, or takes the next.
+  // The run may replace its newest before that is open. This then takes the next, or throws
+  // CheckpointRemoved.
   OpenCheckpoint(const std::vector<std::filesystem::path>& folders, FoundCheckpoint found,
                  bool may_take_next);
 

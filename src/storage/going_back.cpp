@@ -52,7 +52,10 @@ CheckpointDescription checkpoint_on_disk(const CheckpointFolder& disk, std::stri
 void go_back_to(const CheckpointDescription& older, const CheckpointFolder& disk,
                 const AttemptId& writer) {
   const OpenFolder& files = disk.files();
-  const Listing found = disk.list();
+  const Name folder = KeptCheckpoints(files, older.run).folder_of(older.checkpoint);
+  // Before any write, since one that lacks room removes the oldest that is not held.
+  if (files.has(folder)) hold_checkpoint(files.path_of(folder));
+  const Listing found = disk.claim(older.run, writer);
   const std::vector<DiskRecord> records = disk.read_records();
   if (records.empty() || records.back().stamp != found.newest_record) {
     throw std::runtime_error(disk.path().string() +
@@ -63,7 +66,6 @@ void go_back_to(const CheckpointDescription& older, const CheckpointFolder& disk
     if (record.checkpoint) keep(CheckpointDescription::of(record), files);
   }
   keep(older, files);
-  const Name folder = KeptCheckpoints(files, older.run).folder_of(older.checkpoint);
   hold_checkpoint(files.path_of(folder));
   link_parts(files, folder, CheckpointFolder::folder_of(older.checkpoint));
   DiskRecord record = records.back();

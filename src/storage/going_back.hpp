@@ -10,7 +10,7 @@ namespace gridcast::storage {
 // The run's checkpoint of that name, if this disk can describe it. Throws std::invalid_argument.
 CheckpointDescription checkpoint_on_disk(const CheckpointFolder& disk, std::string_view name);
 
-// On one of the run's own disks, which `writer` has claimed. It keeps the checkpoints that the
+// On one of the run's own disks, which it claims for `writer`. It keeps the checkpoints that the
 // records here name, holds the older one, and makes that the newest.
 //
 // Its record comes after all of the last attempt's, and before any of the next. So a disk that is

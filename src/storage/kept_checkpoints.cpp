@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <span>
 
 #include "storage/checkpoint_folder.hpp"
 #include "storage/stored_file.hpp"
@@ -108,11 +109,15 @@ void KeptCheckpoints::complete(const Stamp& stamp, CheckpointDescription descrip
   files_.sync(home_);
 }
 
-// The renaming settles a race with a rank that completes it.
-void KeptCheckpoints::remove_partial(const Stamp& stamp) const {
+// The renaming settles a race with a rank that completes it, and shows no reader half of one.
+void KeptCheckpoints::remove(const Name& folder, const Stamp& stamp) const {
   const Name removed = home_ / with_prefix(kRemoved, stamp);
-  files_.rename(partial_folder_of(stamp), removed);
+  files_.rename(folder, removed);
   files_.remove_all(removed);
+}
+
+void KeptCheckpoints::remove_partial(const Stamp& stamp) const {
+  remove(partial_folder_of(stamp), stamp);
 }
 
 void KeptCheckpoints::remove_partial_before(const Stamp& stamp,
@@ -124,19 +129,18 @@ void KeptCheckpoints::remove_partial_before(const Stamp& stamp,
   }
 }
 
-std::vector<Name> KeptCheckpoints::unheld() const {
-  std::vector<Name> folders;
-  for (const Stamp& stamp : stamps("")) {
-    if (!files_.has(folder_of(stamp) / kHeld)) folders.push_back(folder_of(stamp));
-  }
-  return folders;
+std::vector<Stamp> KeptCheckpoints::unheld() const {
+  std::vector<Stamp> listed = stamps("");
+  std::erase_if(listed, [this](const Stamp& it) { return files_.has(folder_of(it) / kHeld); });
+  return listed;
 }
 
 void KeptCheckpoints::thin_out(std::size_t most) const {
-  const std::vector<Name> folders = unheld();
-  if (folders.size() <= most) return;
+  const std::vector<Stamp> listed = unheld();
+  if (listed.size() <= most) return;
   files_.sync(home_);  // The newest may be listed by a renaming of another rank's.
-  for (std::size_t at = 0; at + most < folders.size(); ++at) files_.remove_all(folders[at]);
+  for (const Stamp& stamp : std::span(listed).first(listed.size() - most))
+    remove(folder_of(stamp), stamp);
 }
 
 // A folder's own time stands for its files', of which there may be thousands.
@@ -157,7 +161,10 @@ void KeptCheckpoints::touch_old_files() const try {
 }
 
 std::vector<Name> KeptCheckpoints::dispensable() const try {
-  std::vector<Name> folders = unheld();
+  std::vector<Name> folders;
+  for (const Stamp& stamp : stamps(kRemoved))
+    folders.push_back(home_ / with_prefix(kRemoved, stamp));
+  for (const Stamp& stamp : unheld()) folders.push_back(folder_of(stamp));
   for (const Stamp& stamp : stamps(kPartial)) folders.push_back(partial_folder_of(stamp));
   return folders;
 } catch (const std::system_error&) {

@@ -69,7 +69,8 @@ class KeptCheckpoints {
 
  private:
   std::vector<Stamp> stamps(std::string_view prefix) const;  // Ascending.
-  std::vector<Name> unheld() const;
+  std::vector<Stamp> unheld() const;
+  void remove(const Name& folder, const Stamp& stamp) const;
 
   const OpenFolder& files_;
   const Name home_;

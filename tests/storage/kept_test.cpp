@@ -65,7 +65,6 @@ struct KeepingJob : DiskJob {
       const storage::CheckpointFolder folder(path);
       const storage::Listing found = folder.list();
       const storage::AttemptId writer{found.newest_claim.number + 1, found.run};
-      folder.claim(found.run, writer);
       storage::go_back_to(storage::checkpoint_on_disk(folder, name), folder, writer);
     }
   }
@@ -188,6 +187,21 @@ TEST(GoingBack, HoldsItsSourceUntilReleasedAndKeepsNewerOnesUntilAnotherIsKept) 
   EXPECT_THAT(marks_in(job.disks()), ElementsAre(6));
 }
 
+TEST(GoingBack, OnAFullDiskMakesRoomWithAnyButItsSource) {
+  KeepingJob job;
+  job.disk_of_row = {0, 0, 0};
+  job.save_each(1, 2);
+  job.settings.keep = 0;
+  job.save_each(3, 3);
+  const fs::path other = with_mark(job.disks(), 2).places.front().folder;
+  job.on_sync([&](const fs::path& path, int /*descriptor*/) {
+    return path.filename() == "attempts" && fs::exists(other) ? ENOSPC : 0;
+  });
+  job.go_back(with_mark(job.disks(), 1).name());
+  EXPECT_FALSE(fs::exists(other));
+  EXPECT_EQ(job.restored(), "mark 1");
+}
+
 TEST(GoingBack, OnADiskThatWasAwayMeanwhileTakesNothingBack) {
   const KeepingJob job;
   job.save_each(1, 2);
@@ -242,6 +256,25 @@ TEST(AnArchive, ThatHangsAndThenFailsDelaysNoSaveAndIsReported) {
   EXPECT_THAT(marks_in({job.archive()}, Kind::archived), IsEmpty());
 }
 
+TEST(AnArchive, ThatMachinesDoNotShareListsNothingAndIsReported) {
+  KeepingJob job;
+  std::vector<std::string> warnings;
+  job.settings.log_warning = [&](std::string_view line) { warnings.emplace_back(line); };
+  sim::Simulation simulation(job.setup(), [&](sim::Process& process) {
+    process.checkpoints = job.settings;
+    process.checkpoints.folder = job.disk(job.shape.row(process.id().node));
+    process.checkpoints.archive = process.checkpoints.folder / "archive";
+    Communicator world = process.join();
+    for (int mark = 1; mark <= 2; ++mark) {
+      EXPECT_TRUE(world.save(Marked(world.rank(), mark).state()) && world.flush());
+      wait_for_archive(world);
+    }
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("Do all machines share that folder?")));
+  EXPECT_THAT(marks_in({job.disk(0) / "archive"}, Kind::archived), IsEmpty());
+}
+
 TEST(ACopy, PassesOverADamagedFileAndFailsWithoutAWholeOne) {
   const KeepingJob job;
   job.save_each(1, 1);
@@ -256,6 +289,22 @@ TEST(ACopy, PassesOverADamagedFileAndFailsWithoutAWholeOne) {
   EXPECT_THAT(marks_in({job.root / "copy"}, Kind::copied), ElementsAre(1));
   for (const fs::path& file : found.files_of(1)) damage(file);
   EXPECT_THROW(open.copy_out(job.root / "another"), std::runtime_error);
+  EXPECT_THAT(storage::choose_checkpoint({job.root / "another"}).missing_ranks(), ElementsAre(1));
+}
+
+TEST(ACopy, IsNeverOfAnOlderCheckpointUnaskedThoughTheNewestIsNotDescribed) {
+  KeepingJob job;
+  job.settings.archive = job.archive();
+  job.save_each(1, 2);
+  const fs::path newest = with_mark({job.archive()}, 2).places.front().folder;
+  for (const char* name : {"description", "description.copy"}) damage(newest / name);
+  EXPECT_THROW(storage::choose_checkpoint({job.archive()}), std::invalid_argument);
+  job.settings.keep = 0;
+  job.save_each(3, 3);
+  const fs::path copy = job.find(0, "confirmed-", ".copy");
+  for (const fs::path& file : {copy, fs::path(copy).replace_extension()}) fs::resize_file(file, 9);
+  EXPECT_THROW(storage::choose_checkpoint({job.disk(0)}), std::invalid_argument);
+  EXPECT_EQ(mark_of(job.disks(), storage::choose_checkpoint(job.disks())), 3);
 }
 
 TEST(ACopy, IsWholeThoughTheRunHasReplacedTheCheckpointMeanwhile) {
