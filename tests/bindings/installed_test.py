@@ -89,7 +89,7 @@ class Exports(ProcessTest):
         public = (r"(typeinfo for |typeinfo name for |vtable for )?gridcast::"
                   r"(Communicator::|Batch::|Outcome::|Request::|JoinError|join\(|abort\(|name\(|operator<<"
                   r"|signature_of\b|preview\(|without_nodes\b|try_within_node\b|compared_run\b|Standby::"
-                  r"|expect_exit\b"
+                  r"|expect_exit\b|StoredCheckpoint::"
                   r"|wait_alone_for\b|MessageQueue::)")
         self.assertEqual([name for name in self.exported("libgridcast.so")
                           if "::" in name and not re.match(public, name)], [])
@@ -104,7 +104,8 @@ class Exports(ProcessTest):
                                "ucp_worker_progress"]}
         for host, expected in hosts_own.items():
             names = self.exported(f"libgridcast_{host}.so")
-            self.assertEqual(sorted(name for name in names if not re.match("P?MPI_|mpi_", name)), expected)
+            self.assertEqual(sorted(name for name in names if not re.match("P?MPI_|mpi_", name)),
+                             sorted([*expected, "gridcast_mends_this_call"]))  # For the provider.
 
 
 if __name__ == "__main__":
