@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "client/meeting_rules.hpp"
 #include "client/post.hpp"
 #include "gridcast/within_node.hpp"
 
@@ -165,6 +166,11 @@ Outcome Communicator::run_with(const Call& call, bool may_be_packed) {
   const std::size_t bytes = call.input.size() + call.output.size();
   const bool copies = bytes > 0 && !call.zero_copy && !handle_->zero_copy &&
                       handle_->session->buffers_may_be_destroyed(bytes);
+  if (!copies && !may_be_packed && client::may_meet_in_pieces(call, handle_->identity()) &&
+      !client::result_under(call, *handle_->session)) {
+    if (auto met = handle_->session->meet(*handle_, call, client::Pieces::only))
+      return Access::outcome(std::move(met));
+  }
   return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking,
                may_be_packed, Caller::waits)
       .wait();

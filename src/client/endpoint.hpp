@@ -32,6 +32,10 @@ struct Loan {
 
 inline constexpr std::size_t kLongestMeeting = 128 << 10;  // A full node has room for less.
 
+// With `only`, the call is one that is too long for a single meeting. Its buffers are then in use
+// through several, and if one fails, part of the output has been written.
+enum class Pieces : bool { no, only };
+
 // A short call among exactly the ranks of this rank's node.
 struct Meeting {
   const engine::CollectiveArgs& call;
@@ -41,6 +45,7 @@ struct Meeting {
   Rank rank = 0;
   std::size_t ranks = 0;
   std::uint64_t turn = 0;  // The same on all ranks. It grows with each call in the same series.
+  Pieces pieces = Pieces::no;
 };
 
 enum class Awaited : std::uint8_t { no_message, message_in_ring, message_by_node };

@@ -24,6 +24,14 @@ bool is_of_one_node(const CommIdentity& communicator) {
          communicator.size == static_cast<int>(communicator.homes.per_node());
 }
 
+bool may_meet_in_pieces(const Call& call, const CommIdentity& communicator) {
+  using enum Collective;
+  const Collective kind = call.collective;
+  return (kind == alltoall || kind == scatter || kind == gather || kind == allgather) &&
+         call.counts.empty() && is_of_one_node(communicator) &&
+         overlap(call.input, call.output).empty();
+}
+
 void prepare_meetings(PendingCall& pending, const engine::CollectiveArgs& call,
                       std::uint64_t upsets) {
   pending.upsets = upsets;

@@ -11,6 +11,8 @@
 namespace gridcast::client {
 
 bool is_of_one_node(const CommIdentity& communicator);
+// It only moves even blocks, and leaves its input whole for the node in case a meeting fails.
+bool may_meet_in_pieces(const Call& call, const CommIdentity& communicator);
 // For a call that goes to the node, and for its success there.
 void prepare_meetings(PendingCall& pending, const engine::CollectiveArgs& call,
                       std::uint64_t upsets);

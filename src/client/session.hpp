@@ -78,7 +78,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::shared_ptr<ResultView> open_result(std::uint64_t key, std::size_t size);
   std::shared_ptr<LibraryBuffer> library_buffer_under(std::span<const std::byte> bytes);
   // Settles a blocking call without the node, if it can. Otherwise it gives null and does nothing.
-  std::shared_ptr<const OutcomeData> meet(const CommHandle& handle, const Call& call);
+  std::shared_ptr<const OutcomeData> meet(const CommHandle& handle, const Call& call,
+                                          Pieces pieces = Pieces::no);
   std::shared_ptr<const OutcomeData> meet_to_end_batch(const CommHandle& handle);  // Likewise.
   void issue(PendingCall& pending, engine::CollectiveArgs&& call);
   // With no timeout, it always returns a report.
@@ -157,7 +158,9 @@ class Session : public std::enable_shared_from_this<Session> {
 
   bool holds_meetings_on(const CommHandle& handle) const;
   bool is_free_to_meet(const CommStatus& status) const;
-  std::shared_ptr<const OutcomeData> meet(CommStatus& status, CheckedCall& call);
+  std::shared_ptr<const OutcomeData> meet(CommStatus& status, CheckedCall& call,
+                                          Pieces pieces = Pieces::no,
+                                          CallBuffers* stand_ins = nullptr);
   void mark_as_step(PendingCall& pending, engine::CollectiveArgs& call);
   void set_open(PendingCall& request, bool is_open);
   bool goes_on_by(const PendingCall& pending) const;

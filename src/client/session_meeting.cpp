@@ -39,19 +39,18 @@ bool Session::is_free_to_meet(const CommStatus& status) const {
          !endings_.is_over(communicator.incarnation) && endpoint_->may_lend_buffers();
 }
 
-std::shared_ptr<const OutcomeData> Session::meet(const CommHandle& handle, const Call& call) try {
+std::shared_ptr<const OutcomeData> Session::meet(const CommHandle& handle, const Call& call,
+                                                 Pieces pieces) try {
   if (!holds_meetings_on(handle) || call.collective == Collective::halo) return nullptr;
   std::optional<CheckedCall> checked = check_quietly(call, handle.identity());
   if (!checked || checked->issue.op == Op::custom) return nullptr;
-  if (checked->issue.op != Op::exact) return meet(*handle.status, *checked);
+  if (checked->issue.op != Op::exact) return meet(*handle.status, *checked, pieces);
   // If they do not meet, the terms are added again.
-  if (call.input.size() > kLongestMeeting) return nullptr;
+  if (pieces == Pieces::only || call.input.size() > kLongestMeeting) return nullptr;
   CallBuffers sums = CallBuffers::summed_exactly(call.input, call.output, /*keeps_output=*/true);
   checked->input = sums.node_input();
   checked->output = sums.node_output();
-  auto outcome = meet(*handle.status, *checked);
-  if (outcome) under_lock([&] { sums.settle(/*success=*/true, *endpoint_); });
-  return outcome;
+  return meet(*handle.status, *checked, pieces, &sums);
 } catch (const std::bad_alloc&) {
   return nullptr;
 }
@@ -66,7 +65,8 @@ std::shared_ptr<const OutcomeData> Session::meet_to_end_batch(const CommHandle& 
 
 // The buffers are read and written at once and under the lock, as a request's copies are. So it
 // does not matter whose they are, and exit() waits. Once the ranks have met, nothing may throw.
-std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, CheckedCall& call) {
+std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, CheckedCall& call,
+                                                 Pieces pieces, CallBuffers* stand_ins) {
   const CommIdentity& communicator = *status.identity;
   engine::CollectiveArgs& issue = call.issue;
   const bool is_end = issue.collective == Collective::batch;
@@ -103,9 +103,10 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, CheckedCall
               .algorithm = moves_bytes(issue) ? "shared-memory" : "",
               .is_inner = is_inner};
   if (!endpoint_->meet({issue, call.input, call.output, communicator.incarnation, communicator.rank,
-                        static_cast<std::size_t>(communicator.size), *turn})) {
+                        static_cast<std::size_t>(communicator.size), *turn, pieces})) {
     return nullptr;
   }
+  if (stand_ins != nullptr) stand_ins->settle(/*success=*/true, *endpoint_);
   if (outer) {
     outcome->place = batches.note_met(status, *outer, is_end);
   } else {

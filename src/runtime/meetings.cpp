@@ -34,10 +34,10 @@ bool is_worth_trying(int failures, std::uint64_t turn) {
 }
 
 // All marks are read each time, so that their lines travel at once.
-bool is_decided(const Side& side, std::uint64_t arrived) {
+bool is_decided(const Side& side, Side::Marks marks, std::uint64_t arrived) {
   bool all = true;
   for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
-    const std::uint64_t mark = side.input(rank).mark.load(std::memory_order_relaxed);
+    const std::uint64_t mark = (side.*marks)(rank).mark.load(std::memory_order_relaxed);
     if (mark > arrived) return true;
     all = all && mark == arrived;
   }
@@ -45,24 +45,25 @@ bool is_decided(const Side& side, std::uint64_t arrived) {
 }
 
 // One system call wakes them all, where the node would need one for each rank.
-bool sleep_until_decided(const Side& side, std::uint64_t arrived, os::Bell& bell) {
+bool sleep_until_decided(const Side& side, Side::Marks marks, std::uint64_t arrived,
+                         os::Bell& bell) {
   constexpr Duration kPatience = std::chrono::milliseconds(1);
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (is_decided(side, arrived)) return bell.ring(), true;
+  if (is_decided(side, marks, arrived)) return bell.ring(), true;
   for (const Time latest = os::clock_now() + kPatience; os::clock_now() < latest;) {
     const std::uint32_t ticket = bell.arm();
-    if (is_decided(side, arrived)) return true;
+    if (is_decided(side, marks, arrived)) return true;
     bell.sleep(ticket, latest);
-    if (is_decided(side, arrived)) return true;
+    if (is_decided(side, marks, arrived)) return true;
   }
   return false;
 }
 
 // It refuses those that have not.
-bool have_all_arrived(const Side& side, std::uint64_t arrived) {
+bool have_all_arrived(const Side& side, Side::Marks marks, std::uint64_t arrived) {
   for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
-    decide(side.input(rank), arrived, arrived + 1);
-    if (side.input(rank).mark.load(std::memory_order_acquire) != arrived) return false;
+    decide((side.*marks)(rank), arrived, arrived + 1);
+    if ((side.*marks)(rank).mark.load(std::memory_order_acquire) != arrived) return false;
   }
   return true;
 }
@@ -136,6 +137,43 @@ void collect_blocks(const client::Meeting& meeting, const Side& side) {
   }
 }
 
+// The bytes of each block in one piece, or 0 if the call should not go in pieces. The session's
+// lock is held throughout, which other threads and exit() wait for.
+std::size_t width_of_pieces(const client::Meeting& meeting, std::size_t longest_input) {
+  constexpr std::size_t kMostInPieces = 4 << 20;
+  constexpr std::size_t kNarrowest = 4 << 10;
+  const std::size_t block = start_of_block(meeting.call, 1);
+  const std::size_t width = Side::longest_input(meeting.ranks) / (longest_input / block);
+  return block * meeting.ranks > kMostInPieces || width < kNarrowest ? 0 : width / kApart * kApart;
+}
+
+// A rank's own block need not pass through shared memory.
+void show_piece(const client::Meeting& meeting, std::size_t from, std::size_t width, Place& own) {
+  const std::size_t block = start_of_block(meeting.call, 1);
+  const std::size_t blocks = meeting.input.size() / block;
+  for (std::size_t at = 0; at < blocks; ++at) {
+    if (blocks > 1 && std::cmp_equal(at, meeting.rank)) continue;
+    fabric::copy_bytes(meeting.input.subspan(at * block + from, std::min(width, block - from)),
+                       own.bytes() + at * width);
+  }
+}
+
+void take_piece(const client::Meeting& meeting, std::size_t from, std::size_t width,
+                const Side& side) {
+  const engine::CollectiveArgs& call = meeting.call;
+  const std::size_t block = start_of_block(call, 1);
+  const bool has_one_sender = call.collective == Collective::scatter;
+  const std::size_t own =
+      has_one_sender || call.collective == Collective::alltoall ? meeting.rank : 0;
+  for (std::size_t at = 0; at < meeting.output.size() / block; ++at) {
+    const std::size_t sender = has_one_sender ? call.root : at;
+    const std::byte* const piece = std::cmp_equal(sender, meeting.rank)
+                                       ? &meeting.input[own * block + from]
+                                       : side.input(sender).bytes() + own * width;
+    fabric::copy_bytes({piece, std::min(width, block - from)}, &meeting.output[at * block + from]);
+  }
+}
+
 void work_out(const client::Meeting& meeting, const Side& side, os::Spinner* spinner) {
   using enum Collective;
   constexpr std::size_t kMostToReadAlone = 8 << 10;  // About the cost of a second wait.
@@ -179,51 +217,88 @@ std::optional<std::size_t> Meetings::table_for(const client::Meeting& meeting) {
   return std::nullopt;
 }
 
+Side Meetings::side_of(std::size_t table, std::size_t ranks) const {
+  return {*room_, 2 * table + (tables_[table].second_side ? 1 : 0), ranks};
+}
+
+bool Meetings::holds(std::size_t number, const Side& side, Side::Marks marks,
+                     std::uint64_t arrived) {
+  const bool sleeps = room_->ranks_share_cores;
+  os::Bell& bell = room_->bells[number];
+  Table& table = tables_[number];
+  const bool was_decided =
+      sleeps ? sleep_until_decided(side, marks, arrived, bell)
+             : spinner_.spin(kNever, [&] { return is_decided(side, marks, arrived); });
+  if (!have_all_arrived(side, marks, arrived)) {
+    if (sleeps) bell.ring();
+    if (!was_decided && table.failures < INT_MAX) ++table.failures;
+    return false;
+  }
+  table.second_side = !table.second_side;
+  return true;
+}
+
+// All ranks try the same ones, since each meeting holds for all or for none.
+bool Meetings::meet_for_later_pieces(const client::Meeting& meeting, std::size_t table,
+                                     std::size_t width) {
+  for (std::size_t from = width; from < start_of_block(meeting.call, 1); from += width) {
+    const Side side = side_of(table, meeting.ranks);
+    const std::uint64_t arrived = arrived_at(tables_[table].later_pieces++);
+    show_piece(meeting, from, width, side.input(meeting.rank));
+    decide(side.later_piece(meeting.rank), arrived, arrived);
+    if (!holds(table, side, &Side::later_piece, arrived)) return false;
+    take_piece(meeting, from, width, side);
+  }
+  return true;
+}
+
 bool Meetings::meet(const client::Meeting& meeting) noexcept {
   const engine::CollectiveArgs& call = meeting.call;
   constexpr std::size_t kMostOnSharedCores = 64 << 10;  // Of all ranks, since each reads all.
   const bool sleeps = room_->ranks_share_cores;
   const std::size_t most = std::min(Side::longest_input(meeting.ranks),
                                     sleeps ? kMostOnSharedCores / meeting.ranks : SIZE_MAX);
-  if (longest_input_of(call, meeting.ranks) > most) return false;
+  const std::size_t longest = longest_input_of(call, meeting.ranks);
+  const bool in_pieces = meeting.pieces == client::Pieces::only;
+  if ((longest > most) != in_pieces) return false;
+  const std::size_t width = in_pieces && !sleeps ? width_of_pieces(meeting, longest) : 0;
+  if (in_pieces && width == 0) return false;
   const std::optional<std::size_t> number = table_for(meeting);
   if (!number) return false;
   Table& table = tables_[*number];
-  os::Bell& bell = room_->bells[*number];
-  const Side side(*room_, 2 * *number + (table.second_side ? 1 : 0), meeting.ranks);
+  const Side side = side_of(*number, meeting.ranks);
   const std::uint64_t arrived = arrived_at(meeting.turn);
   Place& own = side.input(meeting.rank);
   const bool has_messages = engine::has_messages(call.collective);
   if (!is_worth_trying(table.failures, meeting.turn) ||
       (has_messages && !messages_fit(meeting, most))) {
     decide(own, arrived, arrived + 1);
-    if (sleeps) bell.ring();
+    if (sleeps) room_->bells[*number].ring();
     return false;
   }
   const std::uint64_t fingerprint = engine::fingerprint(call);
   own.fingerprint = fingerprint;
   const os::TouchedBuffers touched(meeting.input, meeting.output);
-  if (has_messages) {
+  if (in_pieces) {
+    show_piece(meeting, 0, width, own);
+  } else if (has_messages) {
     show_messages(meeting, own);
   } else {
     fabric::copy_bytes(meeting.input, own.bytes());
   }
   decide(own, arrived, arrived);
-  const bool was_decided = sleeps
-                               ? sleep_until_decided(side, arrived, bell)
-                               : spinner_.spin(kNever, [&] { return is_decided(side, arrived); });
-  if (!have_all_arrived(side, arrived)) {
-    if (sleeps) bell.ring();
-    if (!was_decided && table.failures < INT_MAX) ++table.failures;
-    return false;
-  }
-  table.failures = 0;
-  table.second_side = !table.second_side;
+  if (!holds(*number, side, &Side::input, arrived)) return false;
   for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
     if (side.input(rank).fingerprint != fingerprint) return false;
   }
   if (has_messages && !messages_pair_off(side)) return false;
-  work_out(meeting, side, sleeps ? nullptr : &spinner_);
+  if (in_pieces) {
+    take_piece(meeting, 0, width, side);
+    if (!meet_for_later_pieces(meeting, *number, width)) return false;
+  } else {
+    work_out(meeting, side, sleeps ? nullptr : &spinner_);
+  }
+  table.failures = 0;
   if (!call.outer_batch && call.is_last_of_its_number()) {
     table.news = {call.communicator, call.sequence + 1};
     ++untold_;

@@ -15,6 +15,10 @@
 // Where the inputs are long or many, each rank then works out one slice of a reduction, and shows
 // it to the rest. Nobody depends on that: whoever misses a slice works it out for itself.
 //
+// Longer blocks, of a few megabytes in all, go in *pieces*: one meeting for the same part of each.
+// The first is an ordinary one. The rest have marks of their own, which count on from call to call.
+// The call has succeeded if the last holds. If any does not, the node makes all of it again.
+//
 // Ranks that share cores sleep until the last arrives, and meet only for what needs no slices.
 //
 // Invariants, which tests/model/meetings.pml checks:
@@ -60,7 +64,8 @@ struct MeetingRoom::Place {
   std::byte* bytes() { return reinterpret_cast<std::byte*>(this + 1); }
 };
 
-// One side of a table: a place for each rank's input, and one for its slice.
+// One side of a table: a place for each rank's input, one for its slice, and a mark for later
+// pieces.
 class MeetingRoom::Side {
  public:
   // Beyond about so much in all, the node's chain of ranks is as fast (see stage_sheet.hpp).
@@ -74,7 +79,7 @@ class MeetingRoom::Side {
     return (bytes + ranks * kApart - 1) / (ranks * kApart) * kApart;
   }
   static std::size_t bytes_for(std::size_t ranks) {
-    return ranks * (longest_input(ranks) + slice_of(longest_input(ranks), ranks) + 2 * kApart);
+    return ranks * (longest_input(ranks) + slice_of(longest_input(ranks), ranks) + 3 * kApart);
   }
 
   Side(MeetingRoom& room, std::size_t number, std::size_t ranks)
@@ -83,8 +88,11 @@ class MeetingRoom::Side {
         bytes_of_rank_(bytes_for(ranks) / ranks),
         slice_at_(longest_input(ranks) + kApart) {}
 
+  using Marks = Place& (Side::*)(std::size_t rank) const;
+
   std::size_t ranks() const { return ranks_; }
   Place& input(std::size_t rank) const { return at(rank * bytes_of_rank_); }
+  Place& later_piece(std::size_t rank) const { return at((rank + 1) * bytes_of_rank_ - kApart); }
   Place& slice(std::size_t rank) const { return at(rank * bytes_of_rank_ + slice_at_); }
 
  private:
@@ -116,11 +124,17 @@ class Meetings {
 
   struct Table {
     bool second_side = false;
-    int failures = 0;  // In a row.
+    int failures = 0;                // In a row.
+    std::uint64_t later_pieces = 0;  // That have been tried.
     std::optional<engine::Met> news;
   };
 
   std::optional<std::size_t> table_for(const client::Meeting& meeting);
+  MeetingRoom::Side side_of(std::size_t table, std::size_t ranks) const;
+  // For a rank that has arrived. Returns whether all have, and then changes sides.
+  bool holds(std::size_t table, const MeetingRoom::Side& side, MeetingRoom::Side::Marks marks,
+             std::uint64_t arrived);
+  bool meet_for_later_pieces(const client::Meeting& meeting, std::size_t table, std::size_t width);
 
   std::shared_ptr<MeetingRoom> room_;
   std::array<Table, MeetingRoom::kTables> tables_;

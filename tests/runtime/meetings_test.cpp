@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <barrier>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -114,6 +115,40 @@ void expect_all_or_none(bool ranks_share_cores) {
 
 TEST(Meetings, HoldForAllRanksOrForNone) { expect_all_or_none(false); }
 TEST(Meetings, OfRanksThatSleepHoldForAllOrForNone) { expect_all_or_none(true); }
+
+// Now and then a rank is missing, or its wait is cut short by the others' use of its core.
+TEST(Meetings, ALongAllToAllGoesInPiecesForAllRanksOrForNone) {
+  constexpr Sequence kCalls = 60;
+  constexpr std::size_t kCount = 20'001;
+  const auto room = open_room();
+  std::array<std::vector<bool>, kRanks> held;
+  std::barrier node(kRanks);
+  const auto play = [&](Rank rank) {
+    Meetings meetings(room);
+    std::vector<std::uint64_t> input(kRanks * kCount);
+    std::vector<std::uint64_t> output(input.size());
+    for (Sequence number = 0; number < kCalls; ++number) {
+      const engine::CollectiveArgs call{
+          .sequence = number, .collective = Collective::alltoall, .element = 8, .count = kCount};
+      const auto first_of = [&](std::size_t sender) { return (number * kRanks + sender) << 32U; };
+      std::iota(input.begin(), input.end(), first_of(rank));
+      node.arrive_and_wait();
+      held[rank].push_back((number % 7 != 6 || rank != 1) &&
+                           meetings.meet({call, std::as_bytes(std::span(input)),
+                                          std::as_writable_bytes(std::span(output)), 0, rank,
+                                          kRanks, number, client::Pieces::only}));
+      std::size_t wrong = 0;
+      for (std::size_t at = 0; held[rank].back() && at < output.size(); ++at)
+        wrong += output[at] != first_of(at / kCount) + rank * kCount + at % kCount ? 1 : 0;
+      EXPECT_EQ(wrong, 0);
+    }
+  };
+  {
+    const std::array<std::jthread, kRanks> ranks = {std::jthread(play, 0), std::jthread(play, 1),
+                                                    std::jthread(play, 2)};
+  }
+  EXPECT_TRUE(held[0] == held[1] && held[1] == held[2]);
+}
 
 }  // namespace
 }  // namespace gridcast::runtime

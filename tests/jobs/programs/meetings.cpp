@@ -3,6 +3,7 @@
 //   kinds     Every short call of one node's ranks: alone, in a batch, and inside the world's
 //   batch. mistakes  Such calls that differ fail as they do in the node. death     With
 //   checkpoints: once a rank has died, the other nodes' short calls fail too.
+#include <sched.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -32,6 +33,15 @@ void insist(bool is_right, std::string_view what) {
   gridcast::abort();
 }
 
+bool exists(const char* file) { return ::access(file, F_OK) == 0; }
+
+// It ends at a round time, so that a node's ranks are likely to come to their next call together.
+void wait_for(const char* file) {
+  while (!exists(file)) ::usleep(1000);
+  const auto tenths = [] { return std::chrono::steady_clock::now().time_since_epoch() / 100ms; };
+  for (const auto from = tenths(); tenths() == from;) ::sched_yield();
+}
+
 // Their sizes differ so much that nearly any other order of adding gives other bits.
 Doubles uneven(std::size_t count, unsigned salt) {
   Doubles values(count);
@@ -57,7 +67,13 @@ gridcast::Pattern ring(std::string name, int rank, std::size_t count) {
 struct Trial {
   static constexpr int kKinds = 16;
 
-  Trial(int rank, unsigned number) : count(1 + number / kKinds % 3 * 150), counts(kRanks, count) {
+  // The longest go in pieces.
+  static std::size_t count_of(unsigned number) {
+    const unsigned round = number / kKinds;
+    return round % 11 == 10 ? 41'003 : 1 + round % 3 * 150;
+  }
+
+  Trial(int rank, unsigned number) : count(count_of(number)), counts(kRanks, count) {
     using enum Collective;
     constexpr std::array<Collective, kKinds> kinds = {
         scatter,   gather,         allgather, reduce_scatter, scatter,   gather,
@@ -166,32 +182,44 @@ void mistakes(Communicator& world, Communicator& node) {
     insist(bool(sum(1)), "a sum in a batch");
     insist((is_odd ? dropped.abandon() : dropped.end()).error() == Error::refused, "an end");
   }
-  // The first node's ranks only meet, and must still hear that the batch has failed.
+  // The first node has taken part in the recovery that fails the batch, though its ranks have not.
+  insist(sum(1) && world.barrier(), "a barrier");
   const Outcome failed = world.batch([&] {
-    if (world.rank() >= kRanks) return differ_in_call_three();
-    while (sum(1)) {
+    if (world.rank() >= kRanks) {
+      differ_in_call_three();
+      return std::ofstream("failed").close();
     }
+    wait_for("failed");
+    insist(sum(1).error() == Error::mismatch, "a call in a batch that has failed");
   });
   insist(failed.message().find("call 3 on world/node") != std::string::npos, failed.message());
   insist(bool(world.barrier()), "a later barrier");
 }
 
 void death(Communicator& world) {
+  if (world.rejoined()) std::ofstream("came").close();
   int step = 0;
   const auto state = [&] { return gridcast::RankState{{"step", step}}; };
   const auto work = [&] {
-    const bool is_first_time = ::access("died", F_OK) != 0;
-    gridcast::Split split = world.split("node", world.rank() / kRanks);
-    Outcome outcome = split.outcome ? world.barrier() : split.outcome;
-    for (int call = 0; outcome && (is_first_time || call < 500); ++call) {
-      if (is_first_time && world.rank() == kRanks && call == 500) {
-        std::ofstream("died").close();
-        std::raise(SIGKILL);
-      }
+    const bool is_first_time = !exists("came");
+    Communicator node = world.split("node", world.rank() / kRanks).communicator.value();
+    const auto sum = [&] {
       std::array total{1};
-      outcome = split.communicator->allreduce(total, total, Op::sum);
-      insist(outcome ? total[0] == kRanks : outcome.error() == Error::restore_needed, "a sum");
+      Outcome outcome = node.allreduce(total, total, Op::sum);
+      insist(!outcome || total[0] == kRanks, "a sum");
+      return outcome;
+    };
+    for (int call = 0; call < 500; ++call) insist(bool(sum()), "a sum with no death");
+    if (!is_first_time) return world.barrier();
+    std::ofstream("rank" + std::to_string(world.rank())).close();
+    if (world.rank() == kRanks) {
+      for (int rank = 0; rank < world.size(); ++rank)
+        wait_for(("rank" + std::to_string(rank)).c_str());
+      std::raise(SIGKILL);
     }
+    wait_for("came");
+    Outcome outcome = sum();
+    insist(outcome.error() == Error::restore_needed, "a sum after the death");
     return outcome;
   };
   insist(bool(world.survive(
