@@ -28,6 +28,23 @@ The live checkpoint's records, votes and phases are as they were. All that is ne
 **A wrong guess.** A checkpoint's age was first its files' time, and nothing touched kept files. The test of scratch purges failed, and rightly: a purge would have taken a held checkpoint.
 They are now touched twice a day, and the description has the age.
 
+**Three more, found by reading the code.** On a full disk, the claim of `create --source` made room by removing the oldest kept checkpoint, which might be the source. It is now held before any write.
+With the newest record damaged, a copy or a reader took the newest *kept* one unasked, and is now refused. And an archive that the machines did not share stayed partial in silence.
+
+`jobs.TheOcean.outlives_*` plays all three events on five launchers over loopback, in 14 s, and ends with the bits of one undisturbed rank.
+
+## What it costs
+
+`workloads/replay.toml` with no fault and no spares, on 2x4 with one rank a node, `every = 1` and eight timesteps, by `gridcast bench --checkpoints disk`. Links were emulated at 125 MB/s, and each rank saved 64 MB.
+It had 8 cores of a busy machine, and one ext4 disk for both folders. Every checkpoint on disk was kept and archived, which is some 250 times as often as by default. The runs alternated.
+
+| flags | mean timestep of each run | slowest timestep |
+| --- | --- | --- |
+| `--keep 0` | 4.949, 4.982, 4.967 s | 5.047 s |
+| `--keep-interval 0s --archive a --archive-interval 0s` | 4.935, 4.967, 4.953 s | 5.011 s |
+
+So the cost is below the 0.7% by which runs differ, where the aim was 2%. Keeping was not timed apart from archiving. **The target's 16,384 ranks were not timed**, nor an archive that is reached over the grid's own links.
+
 ## Limits
 
 - Nothing sends parts between machines outside a job. With local disks, a copy needs all of them in reach, or the command on each machine.
