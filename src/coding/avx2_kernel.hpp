@@ -110,6 +110,10 @@ class Avx2Kernel {
     if (marks.land == UINT64_MAX) {
 #pragma GCC unroll 16
       for (std::size_t at = 0; at < kGroup; at += kLanes) write(group + at * sizeof(Word), dry);
+    } else if (marks.land == 0) {
+#pragma GCC unroll 16
+      for (std::size_t at = 0; at < kGroup; at += kLanes)
+        write(group + at * sizeof(Word), read(wet + at));
     } else {
 #pragma GCC unroll 16
       for (std::size_t at = 0; at < kGroup; at += kLanes, marks.land >>= kLanes) {

@@ -21,18 +21,13 @@ namespace {
 constexpr std::size_t kHeaderBytes = 12;
 constexpr std::size_t kTrailerBytes = 8;
 
-template <class Byte>
-std::span<Byte> stripe_at(std::span<Byte> plain, std::size_t at) {
-  return plain.subspan(at, std::min(plain.size() - at, kStripeBytes));
-}
-
 std::byte* write_as_it_is(std::span<const std::byte> bytes, std::byte* out) {
   return std::copy(bytes.begin(), bytes.end(), out);
 }
 
-bool read_as_it_is(Reader& in, std::span<std::byte> bytes) {
-  const std::byte* from = in.take(bytes.size());
-  if (from != nullptr) std::copy_n(from, bytes.size(), bytes.data());
+bool read_as_it_is(Reader& in, std::size_t size, Output& out) {
+  const std::byte* from = in.take(size);
+  if (from != nullptr && size > 0) out.copy({from, size});
   return from != nullptr;
 }
 
@@ -46,19 +41,18 @@ std::byte* write_words(std::span<const std::byte> plain, const Guess& guess, std
 }
 
 template <class Kernel>
-bool read_words(Reader& in, std::span<std::byte> plain) {
+bool read_words(Reader& in, std::size_t size, Output& out) {
   std::uint8_t lead = 0;
-  if (!in.read(lead) || lead > plain.size()) return false;
-  const std::size_t odd = (plain.size() - lead) % StripeCoder<Kernel>::kGroupBytes;
-  return read_as_it_is(in, plain.first(lead)) &&
-         StripeCoder<Kernel>::decode(in, plain.first(plain.size() - odd).subspan(lead)) &&
-         read_as_it_is(in, plain.last(odd));
+  if (!in.read(lead) || lead > size) return false;
+  const std::size_t odd = (size - lead) % StripeCoder<Kernel>::kGroupBytes;
+  return read_as_it_is(in, lead, out) && StripeCoder<Kernel>::decode(in, size - lead - odd, out) &&
+         read_as_it_is(in, odd, out);
 }
 
 template <template <class> class Kernel>
 std::byte* write_stripes(std::span<const std::byte> plain, std::byte* out) {
   for (std::size_t at = 0; at < plain.size(); at += kStripeBytes) {
-    const std::span stripe = stripe_at(plain, at);
+    const std::span stripe = plain.subspan(at, std::min(plain.size() - at, kStripeBytes));
     const Guess guess = guess_at(stripe);
     std::byte* end = nullptr;
     if (guess.word_bytes == 4) end = write_words<Kernel<std::uint32_t>>(stripe, guess, out);
@@ -70,14 +64,14 @@ std::byte* write_stripes(std::span<const std::byte> plain, std::byte* out) {
 }
 
 template <template <class> class Kernel>
-bool read_stripes(Reader in, std::span<std::byte> plain) {
-  for (std::size_t at = 0; at < plain.size(); at += kStripeBytes) {
-    const std::span stripe = stripe_at(plain, at);
+bool read_stripes(Reader in, std::size_t size, Output& out) {
+  for (std::size_t at = 0; at < size; at += kStripeBytes) {
+    const std::size_t stripe = std::min(size - at, kStripeBytes);
     std::uint8_t word_bytes = 0;
     if (!in.read(word_bytes)) return false;
-    const bool is_read = (word_bytes == 0 && read_as_it_is(in, stripe)) ||
-                         (word_bytes == 4 && read_words<Kernel<std::uint32_t>>(in, stripe)) ||
-                         (word_bytes == 8 && read_words<Kernel<std::uint64_t>>(in, stripe));
+    const bool is_read = (word_bytes == 0 && read_as_it_is(in, stripe, out)) ||
+                         (word_bytes == 4 && read_words<Kernel<std::uint32_t>>(in, stripe, out)) ||
+                         (word_bytes == 8 && read_words<Kernel<std::uint64_t>>(in, stripe, out));
     if (!is_read) return false;
   }
   return in.next == in.end;
@@ -85,7 +79,7 @@ bool read_stripes(Reader in, std::span<std::byte> plain) {
 
 struct Coder {
   std::byte* (*write)(std::span<const std::byte> plain, std::byte* out);
-  bool (*read)(Reader in, std::span<std::byte> plain);
+  bool (*read)(Reader in, std::size_t size, Output& out);
 };
 
 #ifdef __x86_64__
@@ -94,15 +88,15 @@ struct Coder {
                                                            std::byte* out) {
   return write_stripes<Avx2Kernel>(plain, out);
 }
-[[GRIDCAST_AVX2, gnu::flatten]] bool read_with_avx2(Reader in, std::span<std::byte> plain) {
-  return read_stripes<Avx2Kernel>(in, plain);
+[[GRIDCAST_AVX2, gnu::flatten]] bool read_with_avx2(Reader in, std::size_t size, Output& out) {
+  return read_stripes<Avx2Kernel>(in, size, out);
 }
 [[GRIDCAST_AVX512, gnu::flatten]] std::byte* write_with_avx512(std::span<const std::byte> plain,
                                                                std::byte* out) {
   return write_stripes<Avx512Kernel>(plain, out);
 }
-[[GRIDCAST_AVX512, gnu::flatten]] bool read_with_avx512(Reader in, std::span<std::byte> plain) {
-  return read_stripes<Avx512Kernel>(in, plain);
+[[GRIDCAST_AVX512, gnu::flatten]] bool read_with_avx512(Reader in, std::size_t size, Output& out) {
+  return read_stripes<Avx512Kernel>(in, size, out);
 }
 #endif
 
@@ -148,12 +142,14 @@ std::optional<Header> header_of(std::span<const std::byte> coded) {
   return Header{load<std::uint32_t>(coded.data()), load<std::uint64_t>(&coded[4])};
 }
 
-bool decode(std::span<const std::byte> coded, std::span<std::byte> plain,
-            Instructions instructions) {
+bool decode(std::span<const std::byte> coded, std::span<std::byte> plain, Instructions instructions,
+            Stores stores) {
   const std::optional<Header> header = header_of(coded);
   if (!header || header->size != plain.size()) return false;
   const Reader stripes{&coded[kHeaderBytes], coded.last(kTrailerBytes).data()};
-  return coder_for(instructions).read(stripes, plain) && base::checksum(plain) == header->checksum;
+  Output out(plain, stores);
+  return coder_for(instructions).read(stripes, plain.size(), out) &&
+         out.checksum() == header->checksum;
 }
 
 }  // namespace gridcast::coding

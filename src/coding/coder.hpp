@@ -33,9 +33,12 @@ struct Header {
 };
 std::optional<Header> header_of(std::span<const std::byte> coded);
 
+// Streaming stores leave the cache alone, for bytes that will not be read soon.
+enum class Stores : std::uint8_t { cached, streaming };
+
 // False unless that fills `plain` with bytes that have the header's checksum. Whatever `coded`
 // holds, it stays within both, allocates nothing, and takes a time in proportion to `plain`.
 bool decode(std::span<const std::byte> coded, std::span<std::byte> plain,
-            Instructions instructions = best_instructions());
+            Instructions instructions = best_instructions(), Stores stores = Stores::cached);
 
 }  // namespace gridcast::coding

@@ -17,6 +17,7 @@
 #include <span>
 #include <utility>
 
+#include "coding/output.hpp"
 #include "coding/words.hpp"
 
 namespace gridcast::coding {
@@ -60,11 +61,13 @@ class StripeCoder {
       if (marks.land != UINT64_MAX) Kernel::take_wet(&plain[at], marks.land, wet + count);
       count += std::popcount(~marks.land);
     }
+    std::fill_n(wet + count, kBlock, *(wet + count - 1));
     Word any = kSign<Word> >> 1U;
-    for (std::size_t i = 0; i < count; ++i) any |= wet[i];
+    for (std::size_t at = 0; at < count && any % 2 == 0; at += kBlock) {
+      for (std::size_t i = 0; i < kBlock; ++i) any |= wet[at + i];
+    }
     const unsigned shift = std::countr_zero(any);
     out = store<std::uint8_t>(out, shift);
-    std::fill_n(wet + count, kBlock, *(wet + count - 1));
     for (std::size_t at = 0; at < count; at += kBlock) {
       std::byte* const head = out++;
       const std::uint16_t signs = Kernel::signs_of(wet + at);
@@ -78,13 +81,13 @@ class StripeCoder {
     return out;
   }
 
-  // A few groups at a time, so that their wet words take little of the cache, and `plain` comes
-  // into it meanwhile.
-  static bool decode(Reader& in, std::span<std::byte> plain) {
+  // A few groups at a time, so that their wet words take little of the cache, and the output
+  // comes into it meanwhile.
+  static bool decode(Reader& in, std::size_t size, Output& output) {
     Word land = 0;
     if (!in.read(land)) return false;
     std::array<Marks, kStripeBytes / kGroupBytes> all_groups;
-    std::span<Marks> groups = std::span(all_groups).first(plain.size() / kGroupBytes);
+    std::span<Marks> groups = std::span(all_groups).first(size / kGroupBytes);
     std::size_t unread = 0;  // Wet words.
     for (Marks& marks : groups) {
       if (!read_marks(in, marks)) return false;
@@ -95,7 +98,8 @@ class StripeCoder {
 
     Room<kGroupsAtOnce * kGroup + kBlock> room;
     const Word* wet = room.words();
-    for (std::byte* out = plain.data(); !groups.empty();) {
+    while (!groups.empty()) {
+      std::byte* out = output.next_piece();
       const std::span<Marks> some = groups.first(std::min(groups.size(), kGroupsAtOnce));
       groups = groups.subspan(some.size());
       const Word* wanted = wet;
@@ -112,6 +116,7 @@ class StripeCoder {
         Kernel::put_back(wet, marks, land, std::exchange(out, out + kGroupBytes));
         wet += std::popcount(~marks.land);
       }
+      output.add_piece(some.size() * kGroupBytes);
       std::memmove(room.words() - kBlock, end - kBlock, kBlock * sizeof(Word));
       wet -= end - room.words();
     }
@@ -121,7 +126,7 @@ class StripeCoder {
  private:
   enum Coast : std::uint8_t { all_wet, all_land, coast, coast_with_flipped };
   static constexpr unsigned kHasSigns = 0x80;
-  static constexpr std::size_t kGroupsAtOnce = 4096 / kGroupBytes;
+  static constexpr std::size_t kGroupsAtOnce = Output::kPieceBytes / kGroupBytes;
 
   // For wet words, with a block of zeros before them, and what kernels may touch after the last.
   template <std::size_t Words>
@@ -162,8 +167,13 @@ class StripeCoder {
     const unsigned width = head % kHasSigns;
     if (width > kBits<Word> || kWidthFor<Word>[width] != width) return false;
     const std::byte* steps = in.take((count * width + 7) / 8);
-    if (steps != nullptr) Kernel::unpack(steps, width, count, shift, signs, block);
-    return steps != nullptr;
+    if (steps == nullptr) return false;
+    if (count == kBlock && shift == 0) {  // The usual case, which is so compiled by itself.
+      Kernel::unpack(steps, width, kBlock, 0, signs, block);
+    } else {
+      Kernel::unpack(steps, width, count, shift, signs, block);
+    }
+    return true;
   }
 
   static void prefetch_group(const std::byte* group) {

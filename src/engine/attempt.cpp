@@ -120,6 +120,7 @@ void Attempt::on_packet(fabric::Packet&& packet) {
     case Opcode::data_awaited:
     case Opcode::coded:
     case Opcode::coded_awaited:
+    case Opcode::bundle:
     case Opcode::credit:
     case Opcode::resend:
       if (transfer_) transfer_->on_packet(std::move(packet));

@@ -230,6 +230,13 @@ void Buffers::write_output(std::size_t offset, const Payload& payload) {
   }
 }
 
+Payload Buffers::decode_to_output(const Payload& coded, Range range) {
+  if (staging_ || outputs_.size() != 1) return {};
+  const Pieces pieces = pieces_of(outputs_, range);
+  if (pieces.size() != 1 || pieces.front().size != range.size) return {};
+  return memory_.decode_to_output(coded, pieces.front(), output_size_);
+}
+
 Payload Buffers::combine(Payload left, Payload right) {
   return memory_.combine(first_.slot, *first_.issue, std::move(left), std::move(right));
 }

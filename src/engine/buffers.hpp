@@ -39,6 +39,8 @@ class Buffers {
   Payload read_input(plan::Range range);
   Payload read_output(plan::Range range);
   void write_output(std::size_t offset, const Payload& payload);
+  // See Memory::decode_to_output(). It can only if the range is in one piece of one rank's buffer.
+  Payload decode_to_output(const Payload& coded, plan::Range range);
   Payload combine(Payload left, Payload right);
   // Whether the step would run the program's own operation, which needs the next two instead.
   bool runs_custom_operation(const plan::Step& step) const;

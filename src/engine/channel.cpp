@@ -1,5 +1,6 @@
 #include "engine/channel.hpp"
 
+#include "base/invariant.hpp"
 #include "engine/node_context.hpp"
 
 namespace gridcast::engine {
@@ -19,6 +20,12 @@ void ChannelWriter::count(NodeContext& context, const KeptPacket& packet) {
   left_port_ = std::max(left_port_, packet.position + packet.payload.size);
 }
 
+KeptPacket& ChannelWriter::kept_at(std::size_t position) {
+  const auto found = std::ranges::lower_bound(kept_, position, {}, &KeptPacket::position);
+  GRIDCAST_ASSERT(found != kept_.end() && found->position == position);
+  return *found;
+}
+
 bool ChannelWriter::on_credit(const fabric::Label& credit) {
   const std::uint32_t more = credit.amount - static_cast<std::uint32_t>(credited_);
   if (more > sent_ - credited_) return false;
@@ -34,28 +41,28 @@ void ChannelWriter::rewind() {
   awaits_resend_ = false;
 }
 
-bool ChannelReader::on_data(const ChannelSetting& channel, const fabric::Label& label,
-                            Payload payload) {
+ChannelReader::Arrival ChannelReader::on_data(const ChannelSetting& channel,
+                                              const fabric::Label& label, Payload payload) {
   const std::uint32_t lead = label.amount - static_cast<std::uint32_t>(received_);
   const std::size_t position = received_ + lead;
   const std::size_t limit = std::min(total_, read_ + allowance(channel.end));
-  if (position + std::max<std::size_t>(payload.size, 1) > limit) return false;
+  if (position + std::max<std::size_t>(payload.size, 1) > limit) return Arrival::changes_nothing;
   if (payload.size > 0 && is_coded(opcode_of(label)))
     payload = channel.context.coder.decode(std::move(payload), limit - position);
   if (payload.size == 0) {
     tell_writer(channel, Opcode::resend, position);
-    return false;
+    return Arrival::is_lost;
   }
   Arrived packet{std::move(payload), is_awaited(opcode_of(label))};
   if (lead > 0) {
     if (!ahead_) ahead_ = std::make_unique<std::map<std::size_t, Arrived>>();
     ahead_->try_emplace(position, std::move(packet));
-    return false;
+    return Arrival::changes_nothing;
   }
   append(std::move(packet));
   while (ahead_ && ahead_->contains(received_))
     append(std::move(ahead_->extract(received_).mapped()));
-  return true;
+  return Arrival::can_be_read;
 }
 
 void ChannelReader::append(Arrived&& packet) {

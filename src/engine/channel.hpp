@@ -16,6 +16,9 @@
 //   A coded packet did not give the bytes that its checksum stands for. It counts as lost. Whatever
 //   is asked for in these three ways goes raw.
 //
+//   A packet that is lost in any of them takes the rest of its bundle with it (see bundle.hpp). The
+//   reader drops those, and the writer sends them again unasked.
+//
 //   A new map dropped all packets. Every reader says `resend`, and every writer waits for that
 //   and goes on from there.
 //
@@ -28,7 +31,7 @@
 // A reader asks only for bytes that can no longer come, so only one copy of a packet is ever on its
 // way. Once a reader has all its bytes no copy of them is left on any link, to meet a later plan's.
 //
-// tests/model/stream.pml checks the protocol.
+// tests/model/stream.pml checks the protocol, but for bundles.
 #pragma once
 
 #include <map>
@@ -55,11 +58,17 @@ inline std::size_t credit_batch(const plan::ChannelEnd& end) { return (end.windo
 inline std::size_t allowance(const plan::ChannelEnd& end) { return end.window + credit_batch(end); }
 
 struct KeptPacket {
+  struct Follower {
+    std::uint32_t send_channel = 0;
+    std::uint32_t amount = 0;  // As in its label.
+  };
+
   Payload payload;  // Only its size counts if the bytes are in a call's output.
   std::size_t position = 0;
   std::optional<std::size_t> output_offset;
-  bool awaited = false;   // The writer wants to hear when it has been read.
-  bool goes_raw = false;  // Its reader may have failed to decode it.
+  bool awaited = false;              // The writer wants to hear when it has been read.
+  bool goes_raw = false;             // Its reader may have failed to decode it.
+  std::optional<Follower> follower;  // The next in the bundle in which it has last been sent.
 
   fabric::Label label(const ChannelSetting& channel, bool is_coded = false) const {
     const Opcode raw = awaited ? Opcode::data_awaited : Opcode::data;
@@ -82,6 +91,7 @@ class ChannelWriter {
     return {.payload = std::move(payload), .position = position, .awaited = awaited};
   }
   base::Fifo<KeptPacket>& kept() { return kept_; }
+  KeptPacket& kept_at(std::size_t position);  // One that has not been credited.
   bool awaits_resend() const { return awaits_resend_; }
   // As the port takes it.
   void count(NodeContext& context, const KeptPacket& packet);
@@ -94,7 +104,7 @@ class ChannelWriter {
     const std::size_t position =
         credited_ + (resend.amount - static_cast<std::uint32_t>(credited_));
     const bool lost_all = std::exchange(awaits_resend_, false);
-    for (const KeptPacket& kept : kept_) {
+    for (KeptPacket& kept : kept_) {
       if (lost_all ? kept.position >= position : kept.position == position) again(kept, !lost_all);
     }
   }
@@ -120,8 +130,11 @@ class ChannelReader {
   // The first credit then goes as soon as anything has been read.
   void credit_first_byte() { awaited_ = 1; }
 
-  // Returns whether there is more to read.
-  bool on_data(const ChannelSetting& channel, const fabric::Label& label, Payload payload);
+  enum class Arrival : std::uint8_t { is_lost, changes_nothing, can_be_read };
+  Arrival on_data(const ChannelSetting& channel, const fabric::Label& label, Payload payload);
+  bool is_next(const fabric::Label& data) const {
+    return data.amount == static_cast<std::uint32_t>(received_);
+  }
   std::size_t readable() const { return received_ - read_; }
   // The rest of the next packet, but at most so many bytes.
   Payload read(std::size_t most = SIZE_MAX);

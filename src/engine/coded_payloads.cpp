@@ -1,18 +1,39 @@
 // LocalMemory's coding of real bytes.
+#include "base/invariant.hpp"
 #include "coding/coder.hpp"
 #include "engine/memory.hpp"
-#include "fabric/packet_buffers.hpp"
+#include "fabric/lazy_block.hpp"
 
 namespace gridcast::engine {
 namespace {
 
-struct Decoded final : fabric::Block {
-  explicit Decoded(std::size_t size) : plain(fabric::take_buffer(size, thread())) {}
-  ~Decoded() override { fabric::give_back(std::move(plain), thread()); }
+class Decoded final : public fabric::LazyBlock {
+ public:
+  Decoded(const Payload& coded, coding::Header header)
+      : LazyBlock(header.size), coded_(coded.owned()), checksum_(header.checksum) {}
 
-  fabric::PacketBuffer plain;
-  Payload coded;
-  coding::Header header;
+  const Payload& coded() const { return coded_; }
+  std::uint64_t checksum() const { return checksum_; }
+  // Before anybody else has it, unless it is known to decode.
+  bool decode() {
+    end_making();
+    return coding::decode(coded_.bytes(), room());
+  }
+
+  // A sum is kept until it is credited, and the coded bytes may take up a link's room.
+  void before_reuse() const override {
+    LazyBlock::before_reuse();
+    coded_ = {};
+  }
+
+ private:
+  void make(std::span<std::byte> room) const override {
+    const bool decodes = coding::decode(coded_.bytes(), room);
+    GRIDCAST_ASSERT(decodes);
+  }
+
+  mutable Payload coded_;
+  std::uint64_t checksum_;
 };
 
 }  // namespace
@@ -27,12 +48,19 @@ std::optional<Payload> LocalMemory::encode(const Payload& plain) {
 Payload LocalMemory::decode(Payload coded, std::size_t most_bytes) {
   const std::optional<coding::Header> header = coding::header_of(coded.bytes());
   if (!header || header->size > most_bytes) return {};
-  auto block = std::make_shared<Decoded>(header->size);
-  const std::span room(block->plain.bytes.get(), header->size);
-  if (!coding::decode(coded.bytes(), room)) return {};
-  block->coded = coded.block ? std::move(coded) : coded.owned();
-  block->header = *header;
-  return {std::move(block), room.data(), 0, room.size(), header->checksum};
+  auto block = std::make_shared<Decoded>(coded, *header);
+  return block->decode() ? Decoded::whole(std::move(block), header->checksum) : Payload();
+}
+
+Payload LocalMemory::decode_to_output(const Payload& coded, const RankBytes& place,
+                                      std::size_t output_size) {
+  using enum coding::Stores;
+  const std::span output(reinterpret_cast<std::byte*>(place.address), place.size);
+  if (!coding::decode(coded.bytes(), output, coding::best_instructions(),
+                      output_size > kCachedOutputBytes ? streaming : cached))
+    return {};
+  const coding::Header header = coding::header_of(coded.bytes()).value();
+  return Decoded::whole(std::make_shared<const Decoded>(coded, header), header.checksum);
 }
 
 // A payload loses its checksum when it is sliced, or when a sum writes over it.
@@ -41,7 +69,7 @@ std::optional<Payload> LocalMemory::coded_form(const Payload& plain) {
   if (plain.checksum == 0 || block == nullptr || typeid(*block) != typeid(Decoded))
     return std::nullopt;
   const auto& decoded = static_cast<const Decoded&>(*block);
-  return decoded.header.checksum == plain.checksum ? std::optional(decoded.coded) : std::nullopt;
+  return decoded.checksum() == plain.checksum ? std::optional(decoded.coded()) : std::nullopt;
 }
 
 }  // namespace gridcast::engine

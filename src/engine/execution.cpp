@@ -93,13 +93,15 @@ bool Execution::can_fire(Index lane) {
   const auto has_bytes = [&](plan::Source source) {
     return source < 0 || recv_channels_[source].reader.readable() >= size;
   };
-  const auto has_room = [&](Index sink) {
-    const SendChannel& channel = send_channels_[sink];
-    return channel.writer.has_room(program_->send_channels[sink], channel.written + size);
-  };
+  const auto takes_it = [&](Index sink) { return has_room(sink, size); };
   const plan::Step& step = step_of(lane);
   return std::ranges::all_of(step.sources, has_bytes) &&
-         std::ranges::all_of(step.sinks, has_room) && (!read_ahead_ || ranks_are_ready(lane, size));
+         std::ranges::all_of(step.sinks, takes_it) && (!read_ahead_ || ranks_are_ready(lane, size));
+}
+
+bool Execution::has_room(Index sink, std::size_t size) const {
+  const SendChannel& channel = send_channels_[sink];
+  return channel.writer.has_room(program_->send_channels[sink], channel.written + size);
 }
 
 bool Execution::ranks_are_ready(Index lane, std::size_t size) {
@@ -162,15 +164,17 @@ bool Execution::run() {
     return !cursors_[lane].combined || cursors_[lane].queued;
   });
   if (read_ahead_) hear_ranks();
+  std::optional<Departure> open;
   while (work_ < kWorkPerRun) {
-    if ((empty_outboxes() || router_.ports() > 1) && !ready_for_port_.empty()) {
+    if ((empty_outboxes(open) || router_.ports() > 1) && !ready_for_port_.empty()) {
       take_turn(ready_for_port_.pop_front());
-    } else if (!ready_otherwise_.empty()) {
-      take_turn(ready_otherwise_.pop_front());
-    } else {
-      return read_ahead_ && hear_ranks();
+      continue;
     }
+    depart(open);
+    if (ready_otherwise_.empty()) return read_ahead_ && hear_ranks();
+    take_turn(ready_otherwise_.pop_front());
   }
+  depart(open);
   return true;
 }
 
@@ -221,44 +225,39 @@ void Execution::post_first(Index send_channel, KeptPacket packet) {
   for (Outgoing& outgoing : waiting) post(outgoing.send_channel, std::move(outgoing.packet));
 }
 
-bool Execution::empty_outboxes() {
-  return outboxes_.empty() || outboxes_.offer([this](Direction link, Outgoing& next) {
-    return try_to_send(link, next);
+bool Execution::empty_outboxes(std::optional<Departure>& open) {
+  return outboxes_.empty() || outboxes_.offer([&](Direction link, Outgoing& next) {
+    return try_to_send(link, next, open);
   });
 }
 
-fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
+fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing,
+                                       std::optional<Departure>& open) {
   auto& [send_channel, turn, packet] = outgoing;
   const plan::ChannelEnd& channel = program_->send_channels[send_channel];
   const plan::SplitPath* path = channel.split ? &program_->splits[*channel.split][turn] : nullptr;
   const Route& route = path ? path->route : channel.route;
-  ChannelWriter& writer = send_channels_[send_channel].writer;
-  const bool is_untried = writer.credited() == 0 && route.hops() > 1;
+  const bool relayed =
+      (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
+  const fabric::Kind kind = relayed ? fabric::Kind::relayed : fabric::Kind::data;
+  if (open && (open->packet.route != route || open->packet.kind != kind || packet.goes_raw))
+    depart(open);
+
+  const bool is_untried = send_channels_[send_channel].writer.credited() == 0 && route.hops() > 1;
   const bool has_four_ports = router_.ports() > 1;
   const std::uint8_t progress = has_four_ports ? progress_of(send_channel, packet) : 0;
   if (has_four_ports) router_.send_relays_before({label_, progress}, link);
-  if ((is_untried && bytes_for_untried_routes_ == 0) || !router_.port_takes(label_.owner, link))
+  if ((is_untried && bytes_for_untried_routes_ == 0) ||
+      (!open && !router_.port_takes(label_.owner, link)))
     return router_.links_beside(link);
 
   if (is_untried)
     bytes_for_untried_routes_ -= std::min(bytes_for_untried_routes_, packet.payload.size);
-  writer.count(context_, packet);
-  const bool relayed =
-      (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
-  std::optional<Payload> coded =
-      packet.goes_raw ? std::nullopt
-                      : context_.coder.encode(packet.payload, started_, router_.now());
-  Payload& payload = coded ? *coded : packet.payload;
-  plain_bytes_ += packet.payload.size;
-  sent_bytes_ += payload.size;
-  context_.coder.count(packet.payload.size, payload.size);
-  time_port(packet.payload.size, payload.size);
-  router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
-                     .is_bulk = is_bulk(),
-                     .progress = progress,
-                     .label = packet.label(outlet(send_channel), coded.has_value()),
-                     .route = route,
-                     .payload = std::move(payload)});
+  if (!open) {
+    open = {.packet = {.kind = kind, .is_bulk = is_bulk(), .progress = progress, .route = route}};
+  }
+  add_to(*open, send_channel, packet);
+  if (!waits_for_more(*open)) depart(open);
   return fabric::kNoLinks;
 }
 
@@ -312,7 +311,12 @@ void Execution::fire(Index lane) {
   cursor.rest = {range.end(), cursor.rest.size - range.size};
   const bool ends_step = cursor.rest.size == 0;
 
-  if (step.keep) write_output(lane, range, *value);
+  if (cursor.in_output > 0) {
+    cursor.in_output -= range.size;
+  } else if (step.keep) {
+    release_output(lane, range);
+    buffers_.write_output(range.offset, *value);
+  }
   // A view of the input costs nothing to hold.
   const auto output_offset = step.keep && value->block && buffers_.can_read_output()
                                  ? std::optional(range.offset)
@@ -369,14 +373,14 @@ Payload Execution::take(Index from, std::size_t size) {
 }
 
 // A sum may write over a partial result that it has sent. Only one lane ever writes these bytes.
-void Execution::write_output(Index lane, plan::Range range, const Payload& value) {
+void Execution::release_output(Index lane, plan::Range range) {
   const auto overlaps = [&](std::optional<std::size_t> offset, std::size_t size) {
     return offset && *offset < range.end() && range.offset < *offset + size;
   };
   Cursor& cursor = cursors_[lane];
   const bool is_new = range.offset >= cursor.output_end;
   cursor.output_end = std::max(cursor.output_end, range.end());
-  if (is_new) return buffers_.write_output(range.offset, value);
+  if (is_new) return;
   for (const Index to : cursor.send_channels) {
     SendChannel& send_channel = send_channels_[to];
     if (overlaps(send_channel.unsent_output_offset, send_channel.unsent_bytes()))
@@ -386,14 +390,14 @@ void Execution::write_output(Index lane, plan::Range range, const Payload& value
       if (overlaps(kept.output_offset, kept.payload.size)) kept = with_its_bytes(kept);
     }
   }
-  buffers_.write_output(range.offset, value);
 }
 
 KeptPacket Execution::with_its_bytes(const KeptPacket& kept) {
   if (!kept.output_offset) return kept;
   return {.payload = buffers_.read_output({*kept.output_offset, kept.payload.size}),
           .position = kept.position,
-          .awaited = kept.awaited};
+          .awaited = kept.awaited,
+          .follower = kept.follower};
 }
 
 void Execution::write(Index to, const Payload& payload, std::optional<std::size_t> output_offset,
@@ -428,7 +432,7 @@ void Execution::send(Index to, Payload payload) {
   SendChannel& send_channel = send_channels_[to];
   KeptPacket packet = send_channel.writer.next_packet(std::move(payload), send_channel.awaited);
   if (program_->send_channels[to].peer == self_)
-    return deliver(self_, packet.label(outlet(to)), packet.payload);
+    return void(deliver(self_, packet.label(outlet(to)), packet.payload));
   if (outlives_buffers_) packet.payload = packet.payload.owned();
   if (!send_channel.writer.awaits_resend()) post(to, packet);
   if (!outlives_buffers_) packet.output_offset = send_channel.unsent_output_offset;
@@ -444,14 +448,26 @@ void Execution::on_packet(fabric::Packet&& packet) {
   const Opcode opcode = opcode_of(packet);
   if (opcode == Opcode::credit) return grant(packet.source, packet.label);
   if (opcode == Opcode::resend) return on_resend(packet);
-  deliver(packet.source, packet.label, std::move(packet.payload));
+  if (opcode != Opcode::bundle)
+    return void(deliver(packet.source, packet.label, std::move(packet.payload)));
+  for (auto& [label, payload] : unbundle(packet.label, packet.payload)) {
+    if (!deliver(packet.source, label, std::move(payload))) return;
+  }
 }
 
-void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload) {
+// False if it is lost.
+bool Execution::deliver(NodeId from, const fabric::Label& label, Payload payload) {
   const auto found = recv_channel_by_name_.find(channel_name(from, label.tag));
-  if (found == recv_channel_by_name_.end()) return;
+  if (found == recv_channel_by_name_.end()) return true;
   auto& [lane, reader] = recv_channels_[found->second];
-  if (reader.on_data(inlet(found->second), label, std::move(payload))) wake(lane);
+  Payload plain = decode_to_output(found->second, label, payload);
+  const std::size_t in_output = plain.size;
+  const auto arrival =
+      in_output > 0 ? reader.on_data(inlet(found->second), as_decoded(label), std::move(plain))
+                    : reader.on_data(inlet(found->second), label, std::move(payload));
+  if (arrival == ChannelReader::Arrival::can_be_read) cursors_[lane].in_output += in_output;
+  if (arrival == ChannelReader::Arrival::can_be_read) wake(lane);
+  return arrival != ChannelReader::Arrival::is_lost;
 }
 
 void Execution::grant(NodeId from, const fabric::Label& label) {
@@ -463,9 +479,15 @@ void Execution::grant(NodeId from, const fabric::Label& label) {
 
 void Execution::on_resend(const fabric::Packet& packet) {
   const auto found = send_channel_by_name_.find(channel_name(packet.source, packet.label.tag));
-  if (found == send_channel_by_name_.end()) return;
-  const Index to = found->second;
-  send_channels_[to].writer.on_resend(packet.label, [&](const KeptPacket& kept, bool is_alone) {
+  if (found != send_channel_by_name_.end()) send_again(found->second, packet.label);
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): once for each part of a bundle.
+void Execution::send_again(Index to, const fabric::Label& resend) {
+  send_channels_[to].writer.on_resend(resend, [&](KeptPacket& kept, bool is_alone) {
+    // After a new map, each channel's reader asks for its own.
+    if (const auto follower = std::exchange(kept.follower, {}); follower && is_alone)
+      send_again(follower->send_channel, {.amount = follower->amount});
     KeptPacket again = with_its_bytes(kept);
     again.goes_raw = is_alone;
     is_alone ? post_first(to, std::move(again)) : post(to, std::move(again));

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "engine/buffers.hpp"
+#include "engine/bundle.hpp"
 #include "engine/execution_tables.hpp"
 #include "engine/node_context.hpp"
 #include "engine/read_ahead.hpp"
@@ -60,11 +61,21 @@ class Execution : ExecutionTables {
   void list_working_set(base::WorkingSet& set) const;
 
  private:
+  // What the port has been promised. It leaves before run() returns.
+  struct Departure {
+    fabric::Packet packet;  // But for its label and payload.
+    BundleParts parts;
+    std::size_t bytes = 0;
+    Index last_channel = 0;
+    std::size_t last_position = 0;
+  };
+
   void note_routes();
   void note_next_uses(Index lane);
   void seek(Index lane);
   const plan::Step& step_of(Index lane) const;
   bool can_fire(Index lane);
+  bool has_room(Index send_channel, std::size_t size) const;
   bool ranks_are_ready(Index lane, std::size_t size);
   bool hear_ranks();
   void wake(Index lane);
@@ -83,19 +94,24 @@ class Execution : ExecutionTables {
   }
   void write(Index send_channel, const Payload& payload, std::optional<std::size_t> output_offset,
              bool awaited);
-  void write_output(Index lane, plan::Range range, const Payload& value);
+  void release_output(Index lane, plan::Range range);
   KeptPacket with_its_bytes(const KeptPacket& kept);
   void flush(Index send_channel);
   void send(Index send_channel, Payload payload);
-  void deliver(NodeId from, const fabric::Label& label, Payload payload);
+  bool deliver(NodeId from, const fabric::Label& label, Payload payload);
+  Payload decode_to_output(Index recv_channel, const fabric::Label& label, const Payload& coded);
   void on_resend(const fabric::Packet& packet);
+  void send_again(Index send_channel, const fabric::Label& resend);
   void grant(NodeId from, const fabric::Label& label);
   void post(Index send_channel, KeptPacket packet);
   std::uint64_t rank_of(Index send_channel, const KeptPacket& packet) const;
   std::uint8_t progress_of(Index send_channel, const KeptPacket& packet) const;
   void post_first(Index send_channel, KeptPacket packet);
-  bool empty_outboxes();
-  fabric::LinkSet try_to_send(Direction link, Outgoing& outgoing);
+  bool empty_outboxes(std::optional<Departure>& open);
+  fabric::LinkSet try_to_send(Direction link, Outgoing& outgoing, std::optional<Departure>& open);
+  void add_to(Departure& departure, Index send_channel, KeptPacket& packet);
+  bool waits_for_more(const Departure& departure);
+  void depart(std::optional<Departure>& open);
   bool is_bulk() const;
   void time_port(std::size_t plain_bytes, std::size_t sent_bytes);
   std::size_t next_path(std::size_t split) const;

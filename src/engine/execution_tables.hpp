@@ -58,6 +58,7 @@ class ExecutionTables {
     std::optional<Index> awaiting;  // The step whose delivery it waits for.
     boost::container::small_vector<Index, 4> send_channels;  // All that the lane writes to.
     std::size_t output_end = 0;  // Of all that the lane has written there.
+    std::size_t in_output = 0;   // Of `rest`: so much was decoded there as it arrived.
     Combined combined;           // The next fragment, once its sources have been read.
     bool queued = false;
     bool awaits_ranks = false;

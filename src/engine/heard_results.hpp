@@ -30,6 +30,10 @@ class HeardResult final : public LocalMemory {
   // What it gives may outlive the result.
   Payload read(Slot slot, Address address, std::size_t size) override;
   void write(Slot slot, Address address, const Payload& payload, std::size_t output_size) override;
+  Payload decode_to_output(const Payload& /*coded*/, const RankBytes& /*place*/,
+                           std::size_t /*output_size*/) override {
+    return {};
+  }
   Payload join(std::span<const Payload> parts) override { return memory_.join(parts); }
   // It will not be written again, nor read soon.
   void set_aside() const;

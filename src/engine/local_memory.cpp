@@ -100,11 +100,9 @@ void combine_built_in(Type type, Op op, std::span<std::byte> result, const std::
   combine_as_type(type, op, {result.data(), left, right, result.size()});
 }
 
-// A shorter output is still in the cache when the program comes to read it.
 void copy_to_output(std::span<const std::byte> bytes, Address to, std::size_t output_size) {
-  constexpr std::size_t kCached = 2 << 20;
   auto* const target = reinterpret_cast<std::byte*>(to);
-  if (output_size > kCached) return base::streaming_copy(bytes, target);
+  if (output_size > kCachedOutputBytes) return base::streaming_copy(bytes, target);
   if (!bytes.empty()) std::memmove(target, bytes.data(), bytes.size());
 }
 

@@ -27,6 +27,8 @@ T fold(const std::vector<std::vector<T>>& operands, Operation operation) {
 // result = left (op) right, for each element. An operand is the result, or does not overlap it.
 void combine_built_in(Type type, Op op, std::span<std::byte> result, const std::byte* left,
                       const std::byte* right);
+// A longer output is out of the cache when the program comes to read it.
+inline constexpr std::size_t kCachedOutputBytes = 2 << 20;
 // Into a rank's output, of which these bytes are a part.
 void copy_to_output(std::span<const std::byte> bytes, Address to, std::size_t output_size);
 
@@ -52,6 +54,12 @@ class Memory {
   virtual std::optional<Payload> encode(const Payload& plain) = 0;
   // Empty unless it is a right packet of at most so many bytes.
   virtual Payload decode(Payload coded, std::size_t most_bytes) = 0;
+  // Like decode() and then write(), in one pass, for a packet of just that size. Empty if it
+  // cannot, and the output may then hold anything there. What it gives is slow to read.
+  virtual Payload decode_to_output(const Payload& /*coded*/, const RankBytes& /*place*/,
+                                   std::size_t /*output_size*/) {
+    return {};
+  }
   // What decode() was given, if this is all that it gave, unchanged.
   virtual std::optional<Payload> coded_form(const Payload& plain) = 0;
   // For calls of which some have a loan, whose buffers read() and write() cannot reach.
@@ -88,6 +96,8 @@ class LocalMemory : public Memory {
   Payload join(std::span<const Payload> parts) override;
   std::optional<Payload> encode(const Payload& plain) override;
   Payload decode(Payload coded, std::size_t most_bytes) override;
+  Payload decode_to_output(const Payload& coded, const RankBytes& place,
+                           std::size_t output_size) override;
   std::optional<Payload> coded_form(const Payload& plain) override;
 };
 

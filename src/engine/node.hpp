@@ -71,6 +71,8 @@ class Host : public fabric::Wire, public EventSink {
   virtual bool is_silent(Slot /*slot*/) const { return false; }
   // Whether the node has lately spent much of its time waiting for a core.
   virtual bool is_short_of_cpu() { return false; }
+  // Whether it has spent more than a little, as where nodes share cores.
+  virtual bool waits_for_cores() { return false; }
   // The most bytes a second that a real link has ever delivered for longer than a burst, or 0.
   virtual double lasting_rate() const { return 0; }
   virtual Memory& memory() = 0;

@@ -15,6 +15,7 @@ enum class Opcode : std::uint32_t {
   data_awaited,  // The writer waits to hear that this has been read.
   coded,         // The same two, with a payload that is coded (see packet_coder.hpp).
   coded_awaited,
+  bundle,  // Several of those four (see bundle.hpp).
   credit,
   resend,  // The reader holds this much, and the writer is to go on from there.
   // Up the call tree.
@@ -65,6 +66,11 @@ inline bool is_coded(Opcode opcode) {
 }
 inline bool is_awaited(Opcode opcode) {
   return opcode == Opcode::data_awaited || opcode == Opcode::coded_awaited;
+}
+inline fabric::Label as_decoded(fabric::Label coded) {
+  const Opcode raw = is_awaited(opcode_of(coded)) ? Opcode::data_awaited : Opcode::data;
+  coded.opcode = (coded.opcode & ~kOpcodeBits) | static_cast<std::uint32_t>(raw);
+  return coded;
 }
 inline bool tells_of_a_call(Opcode opcode) {
   return opcode == Opcode::called || opcode == Opcode::called_in_round;

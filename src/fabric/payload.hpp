@@ -24,12 +24,18 @@ class Block {
   // A driver may put off the check of data for this node until the router lets it in and asks this.
   virtual bool is_intact() const { return true; }
 
+  // Its only holder is about to write over its bytes.
+  virtual void before_reuse() const {}
+  using Pieces = std::span<const std::span<const std::byte>>;
+  // If its bytes are only these, one after another.
+  virtual Pieces pieces() const { return {}; }
+
   ThreadNumber thread() const { return thread_; }  // In whose cache the bytes are.
   // A driver may hand out bytes that one of those threads has yet to make.
   void begin_making() const { is_being_made_ = 1; }
   void end_making() const;
   bool is_being_made() const { return is_being_made_ != 0; }
-  void await_making() const;
+  virtual void await_making() const;  // A LazyBlock makes them only then.
 
  private:
   ThreadNumber thread_;
@@ -66,6 +72,13 @@ struct Payload {
     if (block && block->is_being_made()) block->await_making();
     return {base + offset, size};
   }
+  // If there are any, a copy is quicker from them than from bytes().
+  Block::Pieces pieces() const {
+    if (!block || !block->is_being_made()) return {};
+    std::size_t whole = 0;
+    for (const std::span<const std::byte> piece : block->pieces()) whole += piece.size();
+    return whole == size ? block->pieces() : Block::Pieces();
+  }
   ThreadNumber thread() const { return block ? block->thread() : kNoThread; }
   Payload slice(std::size_t from, std::size_t count) const {
     return {block, base, offset + from, count};
@@ -78,6 +91,7 @@ struct Payload {
   // The bytes, for their only holder to write over. Empty if anything else can see them.
   std::span<std::byte> reuse() {
     if (!is_only_holder()) return {};
+    block->before_reuse();
     checksum = 0;
     return {const_cast<std::byte*>(base) + offset, size};
   }

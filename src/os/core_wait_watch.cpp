@@ -15,6 +15,9 @@ constexpr std::chrono::duration<double> kMemory = std::chrono::milliseconds(400)
 // Shares of the time. journal/decisions/coding.md has the measurements.
 constexpr double kStarved = 0.2;
 constexpr double kFed = 0.1;
+// A node that waits less is seldom late by as much as a short packet lasts.
+constexpr double kOften = 0.03;
+constexpr double kSeldom = 0.015;
 
 }  // namespace
 
@@ -23,14 +26,15 @@ void CoreWaitWatch::note(Time now, Duration waited) {
   const std::chrono::duration<double> wait = waited - std::exchange(waited_, waited);
   if (period > kLongestPeriod) return;
   share_ += (wait / period - share_) * std::min(period / kMemory, 1.0);
+  often_waits_ = share_ > (often_waits_ ? kSeldom : kOften);
   is_starved_ = share_ > (is_starved_ ? kFed : kStarved);
 }
 
-bool thread_is_short_of_cpu() {
+const CoreWaitWatch& core_waits_of_thread() {
   thread_local CoreWaitWatch watch;
   if (const Time now = coarse_clock_now(); watch.wants_reading(now))
     watch.note(now, run_queue_wait_of_this_thread());
-  return watch.is_starved();
+  return watch;
 }
 
 }  // namespace gridcast::os

@@ -95,7 +95,8 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   }
   bool is_silent(engine::Slot slot) const override { return ranks_.is_silent(slot); }
   double lasting_rate() const override { return links_.lasting_rate(); }
-  bool is_short_of_cpu() override { return os::thread_is_short_of_cpu(); }
+  bool is_short_of_cpu() override { return os::core_waits_of_thread().is_starved(); }
+  bool waits_for_cores() override { return os::core_waits_of_thread().often_waits(); }
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }
   void checkpoint_confirmed() override { witness_.on_confirmed(); }

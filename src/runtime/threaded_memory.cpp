@@ -29,6 +29,12 @@ void ThreadedMemory::write(engine::Slot slot, engine::Address address, const Pay
   writes_.push_back({address, payload.size, thread, thread->post(task)});
 }
 
+Payload ThreadedMemory::decode_to_output(const Payload& coded, const engine::RankBytes& place,
+                                         std::size_t output_size) {
+  await_writes(place.address, place.size);
+  return LocalMemory::decode_to_output(coded, place, output_size);
+}
+
 Payload ThreadedMemory::combine(engine::Slot slot, const engine::CollectiveArgs& call, Payload left,
                                 Payload right) {
   Payload& cached = threads_.holder_of(left) != nullptr ? left : right;

@@ -19,6 +19,8 @@ class ThreadedMemory : public engine::LocalMemory {
   Payload read(engine::Slot slot, engine::Address address, std::size_t size) override;
   void write(engine::Slot slot, engine::Address address, const Payload& payload,
              std::size_t output_size) override;
+  Payload decode_to_output(const Payload& coded, const engine::RankBytes& place,
+                           std::size_t output_size) override;
   Payload combine(engine::Slot slot, const engine::CollectiveArgs& call, Payload left,
                   Payload right) override;
   Payload join(std::span<const Payload> parts) override;

@@ -135,6 +135,8 @@ double Incarnation::lasting_rate() const { return context_.setup.lasting_rate; }
 
 bool Incarnation::is_short_of_cpu() { return context_.setup.is_short_of_cpu; }
 
+bool Incarnation::waits_for_cores() { return context_.setup.waits_for_cores; }
+
 std::size_t Incarnation::unacknowledged_bytes_on(Direction link) const {
   return context_.network.unacknowledged_bytes(node_, link);
 }

@@ -60,6 +60,7 @@ class Incarnation final : public engine::Host,
   double measured_rate() const override;
   double lasting_rate() const override;
   bool is_short_of_cpu() override;
+  bool waits_for_cores() override;
   std::size_t bytes_arriving(Direction link) const override;
   bool shares_network(Direction link) const override;
   void redial(Direction link, fabric::Redial request) override;

@@ -43,6 +43,7 @@ struct Setup {
   // Turn it on where the data means something. See journal/decisions/coding.md.
   bool compresses = false;
   bool is_short_of_cpu = false;  // What every node is told. It is charged nothing for that.
+  bool waits_for_cores = false;  // Likewise.
   std::size_t record_bytes = kRecordBytes;
   // Stands for a launcher that outlives every fault. Without one, a vote ends with its node.
   std::shared_ptr<CastingVotes> casting_votes;

@@ -47,6 +47,23 @@ std::uint64_t check_frame(const FrameHeader& header, std::uint64_t payload_check
          std::rotl(base::checksum(std::as_bytes(std::span(&header, 1))), 2);
 }
 
+std::uint64_t copy_with_checksum(const Payload& payload, std::byte* to) {
+  const fabric::Block::Pieces pieces = payload.pieces();
+  if (pieces.empty()) {
+    const std::uint64_t checksum =
+        payload.checksum != 0 ? payload.checksum : base::checksum(payload.bytes());
+    base::streaming_copy(payload.bytes(), to);
+    return checksum;
+  }
+  base::RunningChecksum checksum;
+  base::StreamingWriter writer(to);
+  for (const std::span<const std::byte> piece : pieces) {
+    checksum.add(piece);
+    writer.write(piece);
+  }
+  return checksum.value();
+}
+
 }  // namespace
 
 // Starts as zeros. Only the pages that are used take memory.
@@ -157,11 +174,9 @@ bool ShmRingWriter::write(const Packet& packet, bool corrupt, std::uint32_t plac
   const Payload& payload = packet.payload;
   slot.header = FrameHeader::of(packet, Time());
   slot.header.place = place;
-  slot.payload_checksum =
-      payload.checksum != 0 ? payload.checksum : base::checksum(payload.bytes());
-  slot.check = check_frame(slot.header, slot.payload_checksum, route_bytes(packet));
   fabric::copy_bytes(route_bytes(packet), body + payload.size);
-  base::streaming_copy(payload.bytes(), body);
+  slot.payload_checksum = copy_with_checksum(payload, body);
+  slot.check = check_frame(slot.header, slot.payload_checksum, route_bytes(packet));
   if (corrupt && size > 0) body[size / 2] ^= std::byte{1};
   if (corrupt && size == 0) slot.header.label.tag ^= 1U;
   shm_ring_->written.store(++written_);

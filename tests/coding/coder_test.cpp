@@ -60,6 +60,22 @@ TEST(Coder, GivesEveryBitBackAndWritesTheSameBytesWithAnyInstructions) {
   EXPECT_GT(shrunk, 300);
 }
 
+TEST(Coder, StreamsTheSameBytesToAnyAddressAndNoneBesideThem) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const Bytes plain = drawn_fields(seed);
+    const std::size_t before = seed % 67;
+    Bytes expected(before + plain.size() + 64, std::byte{7});
+    std::ranges::copy(plain, &expected[before]);
+    for (const Instructions instructions : all_instructions()) {
+      Bytes back(expected.size(), std::byte{7});
+      ASSERT_TRUE(decode(encoded(plain), std::span(back).subspan(before, plain.size()),
+                         instructions, Stores::streaming) &&
+                  back == expected)
+          << "seed " << seed;
+    }
+  }
+}
+
 TEST(Coder, TakesOutLandOfAnyFillValue) {
   for (const double land : {0.0, -0.0, 1e20, -9999.0, std::numeric_limits<double>::quiet_NaN()}) {
     EXPECT_LT(share_sent(bytes_of(half_land(land))), 0.42) << land;
@@ -104,6 +120,7 @@ TEST(Coder, RefusesADamagedPacketOrGivesTheRightBytes) {
         Bytes back(plain.size());
         const bool is_taken = decode(damaged, back, instructions);
         ASSERT_TRUE(!is_taken || back == plain) << "seed " << seed;
+        ASSERT_EQ(decode(damaged, back, instructions, Stores::streaming), is_taken);
         refused += is_taken ? 0 : 1;
       }
     }

@@ -3,7 +3,9 @@
 
 #include <cmath>
 #include <cstring>
+#include <set>
 
+#include "engine/bundle.hpp"
 #include "engine/opcodes.hpp"
 #include "sim/random.hpp"
 #include "simulated_job.hpp"
@@ -43,6 +45,12 @@ class CountingMemory final : public engine::LocalMemory {
     looked_at_bytes += plain.size;
     return LocalMemory::encode(plain);
   }
+  fabric::Payload decode(fabric::Payload coded, std::size_t most_bytes) override {
+    fabric::Payload plain = LocalMemory::decode(std::move(coded), most_bytes);
+    buffered_bytes += plain.size;
+    return plain;
+  }
+  std::size_t buffered_bytes = 0;
   std::size_t looks = 0;
   std::size_t looked_at_bytes = 0;
 };
@@ -201,6 +209,99 @@ TEST(Compress, SendsAPacketThatDoesNotDecodeAgainRaw) {
   EXPECT_TRUE(job.has_bits_of(raw));
   EXPECT_GT(job.total.resent_bytes, job.total.plain_bytes / 3);
   EXPECT_THAT(warnings, testing::Contains(testing::HasSubstr("sent again raw")));
+}
+
+TEST(Compress, DecodesABroadcastStraightIntoItsOutput) {
+  for (const std::size_t count : {200'000, 400'000}) {  // The longer is streamed.
+    Job job{.count = count, .sums = false};
+    job.run();
+    EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(job.result)),
+                                   std::as_bytes(std::span<const double>(ocean(0, count)))));
+    EXPECT_LT(job.memory.buffered_bytes, job.total.plain_bytes / 2);
+  }
+}
+
+TEST(Compress, StillHasThePlainBytesOfAPacketWhoseOutputWasWrittenOver) {
+  engine::LocalMemory memory;
+  const Field field = ocean(0, 4000);
+  const auto plain = std::as_bytes(std::span(field));
+  Field output(field.size());
+  const fabric::Payload decoded = memory.decode_to_output(
+      memory.encode(fabric::Payload::view(plain)).value(),
+      {.address = reinterpret_cast<engine::Address>(output.data()), .size = plain.size()},
+      plain.size());
+  EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(output)), plain));
+  std::ranges::fill(output, 1);
+  EXPECT_TRUE(std::ranges::equal(decoded.bytes(), plain));
+}
+
+// Its nodes wake late, so that packets of several channels are ready together.
+sim::Setup sharing_cores() {
+  return {.first_map = Map(Shape{4, 4}),
+          .speed = LinkSpeed{12.5e6},
+          .compresses = true,
+          .waits_for_cores = true,
+          .jitter = std::chrono::milliseconds(3)};
+}
+
+TEST(Compress, BundlesPacketsOnlyWhereNodesWaitForCores) {
+  for (const bool sums : {false, true}) {
+    std::array<std::size_t, 2> packets{};
+    for (const bool waits : {false, true}) {
+      Job job{.setup = sharing_cores(), .count = 500'000, .sums = sums};
+      job.setup.waits_for_cores = waits;
+      job.setup.tamper = [&](fabric::Packet& packet) {
+        packets.at(waits ? 1 : 0) += fabric::has_data(packet) ? 1 : 0;
+        EXPECT_TRUE(waits || !fabric::has_data(packet) ||
+                    engine::opcode_of(packet) != engine::Opcode::bundle);
+      };
+      job.run();
+    }
+    EXPECT_LT(packets[1], packets[0] * 3 / 4) << sums;
+  }
+}
+
+// By its number: all of a bundle is lost, its last byte is, or one part does not decode. Returns
+// the parts that are then due again.
+std::size_t spoil(fabric::Packet& packet, std::size_t number) {
+  packet.payload = fabric::Payload::copy(packet.payload.bytes());
+  const std::span<std::byte> bytes = packet.payload.reuse();
+  const engine::BundleParts parts = engine::unbundle(packet.label, packet.payload);
+  const std::size_t part = number / 3 % parts.size();
+  if (number % 3 < 2 || !engine::is_coded(engine::opcode_of(parts[part].label))) {
+    packet.payload.size = number % 3 == 0 ? 0 : bytes.size() - 1;
+    return parts.size();
+  }
+  bytes[parts[part].payload.offset + 4] ^= std::byte{1};  // Of its checksum.
+  return parts.size() - part;
+}
+
+TEST(Compress, SendsWhatIsLostOfABundleAgainAndNothingElse) {
+  for (const bool sums : {false, true}) {
+    Job raw{.setup = sharing_cores(), .count = 500'000, .sums = sums};
+    raw.setup.compresses = false;
+    raw.run();
+    Job job{.setup = sharing_cores(), .count = raw.count, .sums = sums};
+    std::size_t bundles = 0;
+    std::size_t due_again = 0;
+    std::size_t sent_again = 0;
+    std::set<std::tuple<NodeId, std::uint32_t, std::uint32_t, std::uint32_t>> seen;
+    job.setup.warn = [](std::string_view /*text*/) {};
+    job.setup.tamper = [&](fabric::Packet& packet) {
+      if (!fabric::has_data(packet) || !packet.route.empty()) return;
+      const bool is_bundle = engine::opcode_of(packet) == engine::Opcode::bundle;
+      for (const auto& [label, payload] : is_bundle ? engine::unbundle(packet.label, packet.payload)
+                                                    : engine::BundleParts{{packet.label, {}}}) {
+        sent_again +=
+            seen.emplace(packet.source, label.sequence, label.tag, label.amount).second ? 0 : 1;
+      }
+      if (is_bundle && ++bundles % 2 == 0) due_again += spoil(packet, bundles / 2);
+    };
+    job.run();
+    EXPECT_TRUE(job.has_bits_of(raw));
+    EXPECT_GT(bundles, 50);
+    EXPECT_EQ(sent_again, due_again);
+  }
 }
 
 }  // namespace

@@ -83,6 +83,7 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random, std::optional<Shape> s
   }
   if (std::getenv("FOUR_PORTS") != nullptr) give_four_ports(setup);
   setup.compresses = data_shrinks();
+  setup.waits_for_cores = seed % 2 == 1;  // Coded packets then go in bundles.
   if (std::getenv("GUESSED_RATE") != nullptr) {
     setup.speed.is_guess = true;
     setup.measured_rate = [rate = setup.speed.bytes_per_second, noise = Random(~seed)]() mutable {

@@ -31,6 +31,10 @@ void decode_any(const Bytes& coded) {
     GRIDCAST_ASSERT(coding::decode(coded, by_vectors, instructions) == is_taken &&
                     by_vectors == portably);
   }
+  Bytes streamed(header->size);
+  GRIDCAST_ASSERT(coding::decode(coded, streamed, coding::best_instructions(),
+                                 coding::Stores::streaming) == is_taken);
+  GRIDCAST_ASSERT(!is_taken || streamed == portably);
 }
 
 Bytes encoded(const Bytes& plain, Instructions instructions) {

@@ -10,6 +10,7 @@
 
 #include "base/codec.hpp"
 #include "bootstrap/job_config.hpp"
+#include "engine/bundle.hpp"
 #include "plain_sockets.hpp"
 #include "transport/frame_stream.hpp"
 
@@ -179,6 +180,28 @@ TEST_P(Connections, CarryABurstInOrderWhileTheReceiverKeepsEveryPacket) {
   for (int round = 0; round < 100000 && received_.size() < sent.size(); ++round)
     ASSERT_TRUE(carry());
   EXPECT_TRUE(std::ranges::equal(received_, sent, same));
+}
+
+TEST_P(Connections, CarryABundleWhateverTheSizesOfItsParts) {
+  std::mt19937 random(1);
+  const auto bundle_of = [](std::uint32_t number, const std::array<std::size_t, 3>& sizes) {
+    engine::BundleParts parts;
+    for (const std::size_t size : sizes)
+      parts.push_back({{}, numbered_packet(number, size).payload});
+    Packet packet = numbered_packet(number, 0);
+    packet.payload = engine::bundle(std::move(parts)).payload;
+    return packet;
+  };
+  std::vector<Packet> expected;
+  for (std::uint32_t number = 0; number < 200; ++number) {
+    std::array<std::size_t, 3> sizes{};
+    std::ranges::generate(sizes, [&] { return random() % (1 << random() % 16); });
+    expected.push_back(bundle_of(number, sizes));
+    sender_->send(bundle_of(number, sizes), Time(), false);
+  }
+  for (int round = 0; round < 100000 && received_.size() < expected.size(); ++round)
+    ASSERT_TRUE(carry());
+  EXPECT_TRUE(std::ranges::equal(received_, expected, same));
 }
 
 // No credit bounds it. The tests of a fast port send this much at once, and neighbours pass it on.

@@ -26,6 +26,16 @@ TEST(CoreWaitWatch, CallsAThreadStarvedOnlyWhileItOftenWaits) {
   EXPECT_FALSE(thread.is_starved_after(40, 25ms, 1ms));
 }
 
+TEST(CoreWaitWatch, SeesThatAThreadSharesItsCoreLongBeforeItIsStarved) {
+  Thread thread;
+  thread.is_starved_after(100, 100ms, 1ms);
+  EXPECT_FALSE(thread.watch.often_waits());
+  EXPECT_FALSE(thread.is_starved_after(10, 100ms, 8ms));
+  EXPECT_TRUE(thread.watch.often_waits());
+  thread.is_starved_after(20, 100ms, 1ms);
+  EXPECT_FALSE(thread.watch.often_waits());
+}
+
 TEST(CoreWaitWatch, PassesOverAProgramsOwnLongWork) {
   EXPECT_FALSE(Thread().is_starved_after(10, 5s, 4s));
 }
