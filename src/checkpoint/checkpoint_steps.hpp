@@ -140,12 +140,12 @@ class CheckpointSteps {
   void flush_beside_leavers();
   Outcome no_state(const OutcomeData& survey, bool was_confirmed) const noexcept;
 
-  // Each node, as rank 0 has it. Damage that changes no partner may still matter without the
-  // movers.
-  struct NodeInMove {
-    bool moves = false;
-    bool is_dead = false;
-    std::uint8_t cuts = 0;  // A bit for each Direction.
+  // What rank 0 has chosen for the ranks of one home. It is sent as it lies, so it has no padding.
+  struct HomeInMove {
+    std::int32_t moves = 0;
+    // Of their third copies, if they get any: the first ranks of the two nodes.
+    Rank sender = -1;
+    Rank stand_in = -1;
   };
 
   // These are in timesteps.cpp.
@@ -164,8 +164,12 @@ class CheckpointSteps {
   std::optional<engine::NodeCounters> counters_if_speaker();
   Petition own_petition();
   Outcome hand_over(const std::vector<Petition>& petitions, Outcome saved);
-  Outcome choose_movers(const std::vector<Petition>& petitions, std::vector<NodeInMove>& nodes);
-  Outcome entrust(const std::vector<NodeInMove>& nodes);
+  Outcome choose_movers(const std::vector<Petition>& petitions, std::vector<HomeInMove>& homes);
+  void plan_moves(const std::vector<Petition>& petitions, std::vector<HomeInMove>& homes);
+  std::vector<ThirdCopy> third_copies(const std::vector<HomeInMove>& homes) const;
+  std::vector<engine::RankTrade> with_images_for_homes(const std::vector<ThirdCopy>& copies,
+                                                       const std::vector<HomeInMove>& homes) const;
+  Outcome entrust(const std::vector<HomeInMove>& homes);
   StepSequence take_images_sent_home(std::vector<Rank> at_home);
   RankTable present_ranks() const;
   Map present_map();

@@ -4,7 +4,7 @@
 // and restored as after a death. So a process keeps one rank for life.
 // Once the checkpoint is confirmed, and only if a node has wished to go, the save goes on:
 //
-//   movers   broadcast  rank 0 chooses the nodes that go (grid/movers.hpp), and tells its map
+//   movers   broadcast  rank 0 chooses the nodes that go, and the stand-ins (grid/movers.hpp)
 //   entrust  exchange   each image that a mover holds is copied to a stand-in, by its other holder.
 //                       So is each that is unsafe on the map without the movers.
 //                       If the move will be replayed, movers also send their own images home.
@@ -26,27 +26,6 @@
 #include "checkpoint/checkpoint_steps.hpp"
 
 namespace gridcast::checkpoint {
-namespace {
-
-// Empty if no mover has ranks of another home. A mover has no part in the third copies.
-std::vector<engine::RankTrade> with_images_for_homes(const std::vector<ThirdCopy>& copies,
-                                                     const std::vector<NodeId>& movers,
-                                                     const RankTable& ranks,
-                                                     const std::vector<std::size_t>& sizes) {
-  std::vector<engine::RankTrade> deliveries;
-  for (const NodeId mover : movers) {
-    const std::optional<NodeId> home = ranks.holders().home_held_by(mover);
-    for (engine::Slot slot = 0; home && home != mover && slot < ranks.per_node(); ++slot) {
-      const Rank rank = ranks.rank_from(*home, slot);
-      deliveries.push_back({rank, rank, sizes[rank]});
-    }
-  }
-  if (deliveries.empty()) return {};
-  for (const auto& [of, from, to] : copies) deliveries.push_back({from, to, sizes[of]});
-  return deliveries;
-}
-
-}  // namespace
 
 RankTable CheckpointSteps::present_ranks() const {
   const RankTable& homes = handle_.identity().homes;
@@ -85,19 +64,19 @@ Petition CheckpointSteps::own_petition() {
 Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outcome saved) {
   if (std::ranges::all_of(petitions, [](Petition it) { return it.wish == Wish::stay; }))
     return saved;
-  std::vector<NodeInMove> nodes;
+  std::vector<HomeInMove> homes;
   const auto put_off = [&](const Outcome& last) {
     if (needs_rejoin(error_of(last))) return last;
     dismiss(last);
     return saved;
   };
-  Outcome outcome = choose_movers(petitions, nodes);
-  if (failed(outcome) || std::ranges::none_of(nodes, &NodeInMove::moves)) return put_off(outcome);
-  outcome = entrust(nodes);
+  Outcome outcome = choose_movers(petitions, homes);
+  if (failed(outcome) || std::ranges::none_of(homes, &HomeInMove::moves)) return put_off(outcome);
+  outcome = entrust(homes);
   if (failed(outcome)) return put_off(outcome);
 
-  const RankTable ranks = present_ranks();
-  const auto moves = [&](Rank rank) { return nodes[index(ranks.holder(rank))].moves; };
+  const RankTable& ranks = handle_.identity().homes;
+  const auto moves = [&](Rank rank) { return homes[rank / ranks.per_node()].moves != 0; };
   // Each of its ranks asks, or another node's going could fail that rank's call first.
   if (moves(self_)) session_.hand_over(petitions[ranks.rank_from(ranks.home(self_))].wish);
   Request request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
@@ -123,46 +102,69 @@ Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outco
 }
 
 Outcome CheckpointSteps::choose_movers(const std::vector<Petition>& petitions,
-                                       std::vector<NodeInMove>& nodes) {
+                                       std::vector<HomeInMove>& homes) {
   const auto spell = [&](PendingCall& /*pending*/) {
-    const RankTable ranks = present_ranks();
-    nodes.resize(ranks.shape().size());
-    if (self_ == 0) {
-      const Map map = present_map();
-      for (const NodeId node : gridcast::choose_movers(map, ranks, petitions, partners()))
-        nodes[index(node)].moves = true;
-      for (const NodeId node : map.dead_nodes()) nodes[index(node)].is_dead = true;
-      for (const NodeId node : map.live_nodes()) {
-        for (const Direction link : kDirections) {
-          if (map.is_cut(node, link)) nodes[index(node)].cuts |= 1U << index(link);
-        }
-      }
-    }
-    const std::span<std::byte> bytes = std::as_writable_bytes(std::span(nodes));
+    homes.resize(ranks_ / handle_.identity().homes.per_node());
+    if (self_ == 0) plan_moves(petitions, homes);
+    const std::span<std::byte> bytes = std::as_writable_bytes(std::span(homes));
     return Call{.collective = Collective::broadcast, .input = bytes, .output = bytes};
   };
   return step("movers", spell).wait();
 }
 
+// By this rank's own map: damage that changes no partner may still matter without the movers.
+void CheckpointSteps::plan_moves(const std::vector<Petition>& petitions,
+                                 std::vector<HomeInMove>& homes) {
+  const RankTable ranks = present_ranks();
+  const Map map = present_map();
+  const std::vector<NodeId> movers = gridcast::choose_movers(map, ranks, petitions, partners());
+  if (movers.empty()) return;
+  for (const NodeId node : movers)
+    homes[ranks.holders().number_of(ranks.holders().home_held_by(node).value())].moves = 1;
+  FailureDomains domains = store_.domains(*era_);
+  domains.dead = map.dead_nodes();
+  domains.cuts = map.cuts();
+  for (const auto& [of, from, to] : choose_stand_ins(ranks, domains, partners(), movers)) {
+    if (ranks.slot(of) != 0) continue;
+    homes[of / ranks.per_node()].sender = from;
+    homes[of / ranks.per_node()].stand_in = to;
+  }
+}
+
+std::vector<ThirdCopy> CheckpointSteps::third_copies(const std::vector<HomeInMove>& homes) const {
+  const auto per_node = static_cast<Rank>(handle_.identity().homes.per_node());
+  std::vector<ThirdCopy> copies;
+  for (Rank first = 0; const HomeInMove& home : homes) {
+    for (Rank slot = 0; home.stand_in >= 0 && slot < per_node; ++slot)
+      copies.push_back({first + slot, home.sender + slot, home.stand_in + slot});
+    first += per_node;
+  }
+  return copies;
+}
+
+// Empty if no mover has ranks of another home. A mover has no part in the third copies.
+std::vector<engine::RankTrade> CheckpointSteps::with_images_for_homes(
+    const std::vector<ThirdCopy>& copies, const std::vector<HomeInMove>& homes) const {
+  const RankTable ranks = present_ranks();
+  std::vector<engine::RankTrade> deliveries;
+  for (const auto& [home, holder] : ranks.holders().moves()) {
+    if (homes[ranks.holders().number_of(home)].moves == 0) continue;
+    for (engine::Slot slot = 0; slot < ranks.per_node(); ++slot) {
+      const Rank rank = ranks.rank_from(home, slot);
+      deliveries.push_back({rank, rank, store_.sizes[rank]});
+    }
+  }
+  if (deliveries.empty()) return {};
+  for (const auto& [of, from, to] : copies) deliveries.push_back({from, to, store_.sizes[of]});
+  return deliveries;
+}
+
 // The draft is not in use, so this needs no memory beyond a save's.
-Outcome CheckpointSteps::entrust(const std::vector<NodeInMove>& nodes) {
+Outcome CheckpointSteps::entrust(const std::vector<HomeInMove>& homes) {
   CheckpointShare& draft = store_.draft;
   std::vector<engine::RankTrade> deliveries;
   const auto spell = [&](PendingCall& /*pending*/) {
-    const RankTable ranks = present_ranks();
-    Map map(ranks.shape());
-    std::vector<NodeId> movers;
-    for (std::size_t at = 0; at < nodes.size(); ++at) {
-      if (nodes[at].moves) movers.push_back(node_id(at));
-      if (nodes[at].is_dead) map.set_live(node_id(at), false);
-      for (const Direction link : kDirections) {
-        if ((nodes[at].cuts & 1U << index(link)) != 0) map.cut(node_id(at), link);
-      }
-    }
-    FailureDomains domains = store_.domains(*era_);
-    domains.dead = map.dead_nodes();
-    domains.cuts = map.cuts();
-    std::vector<ThirdCopy> copies = choose_stand_ins(ranks, domains, partners(), movers);
+    std::vector<ThirdCopy> copies = third_copies(homes);
     pattern_.name = pattern_name(pattern_name("entrust", copies).c_str(), store_.sizes);
     std::vector<PeerCount> coming;
     std::vector<PeerCount> going;
@@ -174,8 +176,7 @@ Outcome CheckpointSteps::entrust(const std::vector<NodeInMove>& nodes) {
       if (copy.from == self_) pattern_.sends.push_back({copy.to, size});
       if (copy.from == self_) going.push_back({copy.of, size});
     }
-    if (base_ && !copies.empty())
-      deliveries = with_images_for_homes(copies, movers, ranks, store_.sizes);
+    if (base_ && !copies.empty()) deliveries = with_images_for_homes(copies, homes);
     const auto goes_home = [this](const auto& it) { return it.from == self_ && it.to == self_; };
     if (!deliveries.empty()) pattern_.name.clear();
     if (std::ranges::any_of(deliveries, goes_home)) {
