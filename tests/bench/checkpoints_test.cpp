@@ -128,6 +128,37 @@ TEST(WorkloadWithCheckpoints, LetsTheLibraryTimeItsSaves) {
   }
 }
 
+// A state takes 0.5 s to send. In the short window, node 6's ranks wait to go home until the save
+// that ends timestep 5. In the long one they go at the end of timestep 3.
+TEST(WorkloadWithCheckpoints, ChargesADeathAndARepairThatOverlapOnlyWhatIsTheirOwn) {
+  for (const auto& [window, timestep] : {std::pair("0.5s", 4U), std::pair("9s", 3U)}) {
+    SCOPED_TRACE(window);
+    const auto losses = [window = window](const std::string& more) {
+      const std::string faults =
+          "{kind = 'kill', timestep = 1, after = '500ms', nodes = [6]}, "
+          "{kind = 'restart', timestep = 3, nodes = [6]}, " +
+          more;
+      const Result result = rehearse(fmt::format(
+          "{}window = '{}'\ncheckpoint = {{bytes = '500kB', replay = true, every = 3}}\n",
+          workload_text(kGrid, kSecondLongSum, faults, 9), window));
+      std::map<std::pair<std::string, std::uint32_t>, double> lost;
+      for (const Takeover& takeover : result.takeovers) {
+        EXPECT_TRUE(takeover.was_replayed);
+        lost[{takeover.cause, takeover.timestep}] = takeover.seconds_lost;
+      }
+      return lost;
+    };
+    const auto apart = losses("");
+    const auto together = losses(
+        fmt::format("{{kind = 'kill', timestep = {}, after = '500ms', nodes = [12]}}", timestep));
+    // On so small a grid, the second hole makes two of the move's images share a port.
+    EXPECT_NEAR(apart.at({"restart", 3}), 1.05, 0.1);
+    EXPECT_NEAR(together.at({"restart", 3}), 1.55, 0.1);
+    EXPECT_LT(together.at({"kill", timestep}), apart.at({"kill", 1}) + 0.2);
+    EXPECT_GT(together.at({"kill", timestep}), 0.9);
+  }
+}
+
 TEST(WorkloadWithCheckpoints, ReplaysTheRootThoughOnlyItsStateAndItsScatterHaveRealBytes) {
   const auto play = [](const char* faults) {
     const std::string steps = fmt::format("{{op = 'scatter', bytes = '8kB'}}, {}", kSecondLongSum);

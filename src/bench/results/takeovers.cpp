@@ -1,3 +1,14 @@
+// Which fault each timestep's delay is charged to.
+//
+// A fault is charged the timesteps from its strike to its takeover. But with `replay`, a repaired
+// node's ranks may wait to go home while other faults come and go. So a repair is charged:
+//
+// - the whole save in which its ranks go home, even if it was due anyway or moves others too;
+// - the timestep of its restart, and the one after that save, in which the old holder returns.
+// Those
+//   count without their saves, and not at all if they are another fault's.
+//
+// Another fault is charged such a save too, unless it is a kill that was mended before that began.
 #include "bench/results/takeovers.hpp"
 
 #include <algorithm>
@@ -38,27 +49,59 @@ double usual_seconds(const Result& result, bool times_saves) {
   return all.empty() ? 0 : all[(all.size() - 1) / 2];
 }
 
-double seconds_beyond(double usual, const Result& result, std::uint32_t from, std::uint32_t to) {
-  double lost = 0;
-  for (const TimestepResult& timestep : result.timesteps) {
-    if (timestep.timestep >= from && timestep.timestep <= to) lost += timestep.seconds - usual;
-  }
-  return std::max(lost, 0.0);
-}
+// The timesteps that a takeover is charged.
+struct Charges {
+  const InjectedFault* cause = nullptr;
+  std::set<std::uint32_t> struck;
+  std::set<std::uint32_t> going_home;  // Of these, only the saves.
+};
 
-// Ranks may wait to go home. The saves before the one that moves them are not the repair's.
-double seconds_saving(const Result& result, std::uint32_t from, std::uint32_t end) {
-  double seconds = 0;
-  for (const TimestepResult& timestep : result.timesteps) {
-    if (timestep.timestep >= from && timestep.timestep < end) seconds += timestep.save_seconds;
+// Survivors serve a replay in their next call. Only the steps that compute may follow the last.
+bool was_mended_before_save(const InjectedFault* cause, const TimestepResult& timestep,
+                            const Result& result, const workload::Workload& workload) {
+  if (cause == nullptr || cause->fault.kind != FaultKind::kill) return false;
+  double after_calls = timestep.save_seconds;
+  for (std::size_t step = workload.steps.size(); step > 0; --step) {
+    if (workload.steps[step - 1].calls_library()) break;
+    after_calls += timestep.steps[step - 1].seconds;
   }
-  return seconds;
-}
-
-bool went_back(const Result& result, std::uint32_t from, std::uint32_t to) {
-  return std::ranges::any_of(result.timesteps, [&](const TimestepResult& timestep) {
-    return timestep.timestep >= from && timestep.timestep <= to && timestep.lost_seconds > 0;
+  const auto map = std::ranges::find_if(result.recoveries, [&](const Recovery& it) {
+    return seconds(cause->at - it.from) < it.seconds;
   });
+  return map != result.recoveries.end() &&
+         seconds(timestep.ended - map->from) - map->seconds > after_calls;
+}
+
+void charge(Takeover& takeover, const Charges& own, const std::vector<Charges>& all,
+            const Result& result, const workload::Workload& workload) {
+  const bool may_replay = workload.checkpoints && workload.checkpoints->replay;
+  const double usual = usual_seconds(result, may_replay);
+  double lost = 0;
+  bool went_back = false;
+  for (const TimestepResult& timestep : result.timesteps) {
+    const std::uint32_t number = timestep.timestep;
+    const auto is_anyones = [&](std::set<std::uint32_t> Charges::*timesteps) {
+      return std::ranges::any_of(
+          all, [&](const Charges& it) { return (it.*timesteps).contains(number); });
+    };
+    const bool goes_home = own.going_home.contains(number);
+    if (goes_home || own.struck.contains(number)) went_back |= timestep.lost_seconds > 0;
+    if (own.struck.contains(number)) {
+      const bool leaves_save = !goes_home && is_anyones(&Charges::going_home) &&
+                               was_mended_before_save(own.cause, timestep, result, workload);
+      lost += timestep.seconds - usual - (leaves_save ? timestep.save_seconds : 0);
+      continue;
+    }
+    if (own.going_home.empty()) continue;
+    if (goes_home) lost += timestep.save_seconds;
+    const bool feels_it = number == takeover.timestep || own.going_home.contains(number - 1) ||
+                          (goes_home && timestep.lost_seconds > 0);
+    if (feels_it && !is_anyones(&Charges::struck))
+      lost += timestep.seconds - usual - timestep.save_seconds;
+  }
+  takeover.seconds_lost = std::max(lost, 0.0);
+  takeover.was_replayed = may_replay && !went_back;
+  if (!may_replay || takeover.was_replayed) takeover.why_not_replayed.clear();
 }
 
 }  // namespace
@@ -67,8 +110,8 @@ std::vector<Takeover> find_takeovers(const Result& result, const workload::Workl
   const RankTable ranks = workload.ranks();
   const bool may_replay = workload.checkpoints && workload.checkpoints->replay;
   std::vector<Takeover> all;
+  std::vector<Charges> charges;  // Of each of those.
   std::map<const InjectedFault*, std::size_t> place_of;
-  const double usual = usual_seconds(result, may_replay);
   for (std::size_t at = 1; at < result.maps.size() && ranks.holders().has_spares(); ++at) {
     const MapInUse& map = result.maps[at];
     const Holders& before = result.maps[at - 1].map.holders();
@@ -85,19 +128,25 @@ std::vector<Takeover> find_takeovers(const Result& result, const workload::Workl
              .cause = std::string(
                  cause != nullptr ? workload::name_in(launch::kFaultKindNames, cause->fault.kind)
                                   : "unknown")});
+        charges.push_back({cause});
       }
       Takeover& takeover = all[place_of.at(cause)];
       takeover.ranks.push_back(rank);
       if (ranks.slot(rank) != 0) continue;
       takeover.holders.push_back(holder);
-      takeover.seconds_lost = seconds_beyond(usual, result, takeover.timestep, map.timestep);
-      if (may_replay && cause != nullptr && cause->fault.kind == FaultKind::restart)
-        takeover.seconds_lost -= seconds_saving(result, takeover.timestep, map.timestep);
-      takeover.was_replayed = may_replay && !went_back(result, takeover.timestep, map.timestep);
-      if (may_replay && !takeover.was_replayed && takeover.why_not_replayed.empty())
-        takeover.why_not_replayed = map.why_not_replayed;
+      if (takeover.why_not_replayed.empty()) takeover.why_not_replayed = map.why_not_replayed;
+      Charges& charged = charges[place_of.at(cause)];
+      if (may_replay && cause != nullptr && cause->fault.kind == FaultKind::restart &&
+          std::ranges::count(cause->fault.nodes, before.holder(home)) == 0) {
+        charged.going_home.insert(map.timestep);
+        continue;
+      }
+      for (std::uint32_t number = takeover.timestep; number <= map.timestep; ++number)
+        charged.struck.insert(number);
     }
   }
+  for (std::size_t at = 0; at < all.size(); ++at)
+    charge(all[at], charges[at], charges, result, workload);
   return all;
 }
 
