@@ -5,7 +5,8 @@
 // (engine/replay.hpp), and all holders make these steps on the side communicator:
 //
 //   survey     allreduce  who has which image, as in a restore
-//   tally      allreduce  who keeps whose digests, and how many bytes each has for each newcomer
+//   tally      allreduce  how long the record is, and which ranks have something for each newcomer
+//   details    allreduce  unless it is empty: who keeps whose digests, and each sender's bytes
 //   records    exchange   newcomers get the record's calls, their digests and their blocks, and a
 //                         batch's short results. Keepers get the digests that they lack.
 //   at home    exchange   only if ranks have gone home: their node gives them their images

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace gridcast::checkpoint {
+namespace {
+
+constexpr unsigned kHalf = 32;
+
+}  // namespace
 
 ReplaySteps::ReplaySteps(CommHandle& side, const engine::TakeoverNews& news)
     : images_(side, no_state_, Collective::restore),
@@ -25,6 +30,10 @@ StepSequence ReplaySteps::until_remade(CommHandle& side,
   Outcome outcome = co_await survey;
   StepSequence tally = steps.tally();
   if (!failed(outcome)) outcome = co_await tally;
+  if (!failed(outcome) && steps.tally_[digests] != 0) {
+    StepSequence details = steps.tally_details();
+    outcome = co_await details;
+  }
   StepSequence records = steps.trade_records();
   if (!failed(outcome)) outcome = co_await records;
   if (const std::vector<Rank> ranks =
@@ -80,31 +89,35 @@ StepSequence ReplaySteps::tally() {
 }
 
 std::vector<std::uint64_t> ReplaySteps::own_tally() {
-  std::vector<std::uint64_t> own(word_of(first_newcomer + newcomers_.size(), 0) +
-                                 newcomers_.size());
+  std::vector<std::uint64_t> own(first_entry + newcomers_.size() * words_of_entry);
+  bytes_for_newcomers_.resize(newcomers_.size());
   if (const auto found = std::ranges::find(newcomers_, self_); found != newcomers_.end()) {
     const Sequence save = store_.confirmed.save;
-    own.end()[found - newcomers_.end()] = save != 0 && news_.images_from >= save ? 1 : 0;
+    own[word_of(found - newcomers_.begin(), has_image_at_home)] =
+        save != 0 && news_.images_from >= save ? 1 : 0;
     return own;
   }
   const engine::Moment moment = session_.moment();
   session_.under_lock([&] {
     const ReplayRecord& record = replay_.record;
     calls_ = base::encode(record.calls());
-    own[word_of(bytes_of_calls, self_)] = calls_.size();
+    if (calls_.size() > UINT32_MAX) throw std::bad_alloc();
     own[digests] = record.count_digests();
     own[is_saving] = replay_.is_saving ? 1 : 0;
     own[is_moving] = replay_.is_moving ? 1 : 0;
     own[last_save] = moment.save;
     own[last_restore] = moment.restore;
     own[takeovers] = static_cast<std::uint64_t>(replay_.takeovers);
-    for (Rank rank = 0; std::cmp_less(rank, ranks_); ++rank) {
-      if (rank != self_ && record.digests_of(rank) != nullptr)
-        own[word_of(its_keeper, rank)] = self_ + 1;
+    for (Rank rank = 0; own[digests] != 0 && std::cmp_less(rank, ranks_); ++rank) {
+      if (rank != self_ && record.digests_of(rank) != nullptr) kept_digests_.push_back(rank);
     }
-    for (std::size_t row = first_newcomer; const Rank newcomer : newcomers_) {
-      std::uint64_t& bytes = own[word_of(row++, self_)];
-      for (const auto block : blocks_for(newcomer)) bytes += block.size();
+    for (std::size_t at = 0; at < newcomers_.size(); ++at) {
+      if (record.digests_of(newcomers_[at]) != nullptr)
+        own[word_of(at, keeper_and_calls)] = (self_ + std::uint64_t{1}) << kHalf | calls_.size();
+      for (const auto block : blocks_for(newcomers_[at])) bytes_for_newcomers_[at] += block.size();
+      if (bytes_for_newcomers_[at] == 0) continue;
+      own[word_of(at, from_first_sender)] = ranks_ - self_;
+      own[word_of(at, past_last_sender)] = self_ + 1;
     }
     if (replay_.is_behind()) return;
     own[giver_of_results] = self_;
@@ -113,10 +126,44 @@ std::vector<std::uint64_t> ReplaySteps::own_tally() {
   return own;
 }
 
+Rank ReplaySteps::keeper_of_newcomer(std::size_t newcomer) const {
+  return static_cast<Rank>(tally_[word_of(newcomer, keeper_and_calls)] >> kHalf) - 1;
+}
+
+std::pair<Rank, Rank> ReplaySteps::senders_to(std::size_t newcomer) const {
+  return {ranks_ - tally_[word_of(newcomer, from_first_sender)],
+          tally_[word_of(newcomer, past_last_sender)]};
+}
+
+// A call joins the record with its digest, so a record without digests has no blocks either.
+StepSequence ReplaySteps::tally_details() {
+  std::vector<std::uint32_t> own;
+  Request request = images_.step("details", [&](PendingCall& /*pending*/) {
+    own = own_details();
+    details_.resize(own.size());
+    return CheckpointSteps::maximum(std::as_bytes(std::span(own)),
+                                    std::as_writable_bytes(std::span(details_)));
+  });
+  co_return co_await request;
+}
+
+std::vector<std::uint32_t> ReplaySteps::own_details() const {
+  std::vector<std::uint32_t> own(ranks_);
+  for (const Rank rank : kept_digests_) own[rank] = self_ + 1;
+  for (std::size_t at = 0; at < newcomers_.size(); ++at) {
+    for (auto [sender, end] = senders_to(at); sender < end; ++sender) {
+      const std::uint64_t bytes = sender == self_ ? bytes_for_newcomers_[at] : 0;
+      own.push_back(bytes >> kHalf);
+      own.push_back(static_cast<std::uint32_t>(bytes));
+    }
+  }
+  return own;
+}
+
 std::vector<Rank> ReplaySteps::those_with_images_at_home() const {
   std::vector<Rank> ranks;
-  for (auto word = tally_.end() - std::ssize(newcomers_); const Rank newcomer : newcomers_) {
-    if (*word++ != 0) ranks.push_back(newcomer);
+  for (std::size_t at = 0; at < newcomers_.size(); ++at) {
+    if (tally_[word_of(at, has_image_at_home)] != 0) ranks.push_back(newcomers_[at]);
   }
   return ranks;
 }
@@ -128,22 +175,28 @@ std::vector<ReplaySteps::Message> ReplaySteps::messages() {
     if (message.size > 0 && (message.from == self_ || message.to == self_)) list.push_back(message);
   };
   const std::size_t bytes_of_digests = tally_[digests] * sizeof(std::uint64_t);
-  for (std::size_t row = first_newcomer; const Rank newcomer : newcomers_) {
-    const Rank keeper = keeper_of(newcomer);
+  std::size_t half = ranks_;  // The next of `details_`.
+  for (std::size_t at = 0; at < newcomers_.size(); ++at) {
+    const Rank newcomer = newcomers_[at];
+    const Rank keeper = keeper_of_newcomer(at);
     if (keeper < 0)
       throw std::runtime_error(
           fmt::format("the digests of rank {} died with their keeper", newcomer));
-    add({Message::Kind::calls, keeper, newcomer, 0, tally_[word_of(bytes_of_calls, keeper)]});
+    add({Message::Kind::calls, keeper, newcomer, 0,
+         tally_[word_of(at, keeper_and_calls)] & UINT32_MAX});
     add({Message::Kind::digests, keeper, newcomer, newcomer, bytes_of_digests});
     add({Message::Kind::results, static_cast<Rank>(tally_[giver_of_results]), newcomer, 0,
          tally_[bytes_of_results]});
-    const std::span sizes = std::span(tally_).subspan(word_of(row++, 0), ranks_);
-    for (Rank from = 0; const std::size_t size : sizes)
-      add({Message::Kind::blocks, from++, newcomer, 0, size});
+    for (auto [from, end] = senders_to(at); from < end; ++from, half += 2) {
+      add({Message::Kind::blocks, from, newcomer, 0,
+           std::uint64_t{details_.at(half)} << kHalf | details_.at(half + 1)});
+    }
   }
+  if (details_.empty()) return list;
   for (Rank rank = 0; const Rank partner : images_.partners()) {
-    const Rank from = std::ranges::binary_search(newcomers_, rank) ? keeper_of(rank) : rank;
-    if (keeper_of(rank) != partner && partner != rank)
+    const Rank keeper = static_cast<Rank>(details_[rank]) - 1;
+    const Rank from = std::ranges::binary_search(newcomers_, rank) ? keeper : rank;
+    if (keeper != partner && partner != rank)
       add({Message::Kind::digests, from, partner, rank, bytes_of_digests});
     ++rank;
   }
@@ -177,7 +230,7 @@ StepSequence ReplaySteps::trade_records() {
       (message.from == self_ ? pattern.sends : pattern.receives)
           .push_back({message.from == self_ ? message.to : message.from, message.size});
     }
-    pattern.name = pattern_name("records", tally_);
+    pattern.name = pattern_name(pattern_name("records", tally_).c_str(), details_);
     going.make_room_for(pattern.sends, memory_);
     coming.make_room_for(pattern.receives, memory_);
     session_.under_lock([&] {

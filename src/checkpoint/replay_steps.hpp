@@ -12,11 +12,8 @@ class ReplaySteps {
   static StepSequence caught_up(CommHandle& side);
 
  private:
-  // The tally is the maximum of each word over all ranks. It has these, and then rows with a word
-  // for each rank. The first row has 1 + the rank that keeps its digests, and the second the bytes
-  // of its record's calls. Each newcomer has a further row, with the bytes of the blocks that the
-  // rank has sent it. Last comes a word for each newcomer: whether its node has been sent its image
-  // (hand_over.cpp).
+  // The tally is the maximum of each word over all ranks. It has these, and then an Entry for each
+  // newcomer. It does not grow with the job, and is all that a move needs.
   enum Word : std::uint8_t {
     digests,
     is_saving,
@@ -26,9 +23,15 @@ class ReplaySteps {
     takeovers,
     bytes_of_results,
     giver_of_results,
-    first_row
+    first_entry
   };
-  enum Row : std::uint8_t { its_keeper, bytes_of_calls, first_newcomer };
+  enum Entry : std::uint8_t {
+    keeper_and_calls,   // 1 + its keeper, and in the lower half the bytes of that one's calls.
+    from_first_sender,  // The number of ranks from the first that has sent it blocks.
+    past_last_sender,
+    has_image_at_home,  // See hand_over.cpp.
+    words_of_entry
+  };
   // One of the `records` step. Those between two ranks go in the order of messages().
   struct Message {
     enum class Kind : std::uint8_t { calls, blocks, results, digests };
@@ -44,10 +47,15 @@ class ReplaySteps {
 
   StepSequence tally();
   std::vector<std::uint64_t> own_tally();
-  std::size_t word_of(std::size_t row, Rank rank) const { return first_row + row * ranks_ + rank; }
-  Rank keeper_of(Rank rank) const {
-    return static_cast<Rank>(tally_[word_of(its_keeper, rank)]) - 1;
+  static std::size_t word_of(std::size_t newcomer, Entry word) {
+    return first_entry + newcomer * words_of_entry + word;
   }
+  // These two take a newcomer's place in `newcomers_`. The second's range is empty if none has
+  // sent.
+  Rank keeper_of_newcomer(std::size_t newcomer) const;
+  std::pair<Rank, Rank> senders_to(std::size_t newcomer) const;
+  StepSequence tally_details();
+  std::vector<std::uint32_t> own_details() const;
   std::vector<Rank> those_with_images_at_home() const;
   StepSequence trade_records();
   std::vector<Message> messages();
@@ -68,6 +76,12 @@ class ReplaySteps {
   std::vector<Rank> newcomers_;  // The ranks that lack their images.
   base::Bytes calls_;            // The record's, encoded.
   std::vector<std::uint64_t> tally_;
+  // What this rank had at the tally. An earlier newcomer goes on with its program meanwhile.
+  std::vector<Rank> kept_digests_;
+  std::vector<std::uint64_t> bytes_for_newcomers_;
+  // Also a maximum. For each rank it has 1 + the keeper of its digests. Then for each newcomer, and
+  // each rank in its senders_to(), it has the bytes of the blocks, as two halves.
+  std::vector<std::uint32_t> details_;
 };
 
 }  // namespace gridcast::checkpoint
