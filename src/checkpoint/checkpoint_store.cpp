@@ -83,10 +83,13 @@ bool CheckpointStore::has_open_request() const {
 // needs the room most. The disk's thread may be reading the image that the pieces would replace.
 std::uint32_t CheckpointStore::pieces_wanted(std::size_t size, bool is_packed) const {
   constexpr std::size_t kLongImage = 32 << 20;
+  constexpr std::size_t kPiece = 16 << 20;
+  constexpr std::size_t kFew = 4;
+  constexpr std::size_t kMany = 16;
   if (settings.uses_disks()) return 1;
   const bool is_long = size >= kLongImage && !is_packed;
-  if (confirmed.escrow.list().empty()) return is_long ? 4 : 1;
-  return is_long ? 16 : 4;
+  if (!confirmed.escrow.list().empty()) return is_long ? kMany : kFew;
+  return is_long ? std::clamp(size / kPiece + 1, kFew, kMany) : 1;
 }
 
 void CheckpointStore::warm_draft() try {

@@ -6,14 +6,15 @@
 namespace gridcast {
 namespace {
 
-// Among nodes' first ranks, the nearest to `from` of those with the least `drawback`.
+// Among nodes' first ranks, the nearest to `from` of those with the least `drawback`. Rank 0
+// comes last of those: it is the usual root, whose buffers leave the least room for another image.
 template <class Drawback>
 Rank best_stand_in(const RankTable& ranks, Rank from, Drawback drawback) {
   const NodeId sender = ranks.holder(from);
   const auto cost = [&](Rank to) {
     const NodeId node = ranks.holder(to);
     const auto [rows, columns] = ranks.shape().apart(sender, node);
-    return std::pair(drawback(to, sender, node), rows + columns);
+    return std::tuple(drawback(to, sender, node), to == 0, rows + columns);
   };
   std::pair best(cost(from), from);
   for (Rank to = 0; to < ranks.size(); to += static_cast<Rank>(ranks.per_node())) {

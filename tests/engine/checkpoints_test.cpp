@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "checkpoint/checkpoint_store.hpp"
 #include "simulated_job.hpp"
 
 namespace gridcast {
@@ -214,6 +215,14 @@ TEST(Checkpoints, RanksThatLeaveServeANewcomerUnlessAllHaveLeft) {
     }
   }
   EXPECT_GT(newcomers, 100);
+}
+
+// The target's root has no room for a longer one beside its buffers.
+TEST(ALongImage, GoesInPiecesOfAtMost16MiBUpTo256) {
+  const checkpoint::CheckpointStore store({}, checkpoint::ImageMemory::real(), nullptr);
+  for (const std::size_t size : {40'000'000, 100'000'000, 256'000'100})
+    EXPECT_LE(size / store.pieces_wanted(size, false), 16U << 20) << size;
+  EXPECT_EQ(store.pieces_wanted(1'000'000, false), 1U);
 }
 
 // Node 4's copy of rank 0 goes to a stand-in. A save in between goes in pieces, of which a stand-in
