@@ -154,6 +154,7 @@ class CheckpointSteps {
   Outcome begin_timestep_with_all();
   struct Timing;
   void add_news_of_node(Timing& own);
+  bool have_spares_missed_the_base(const engine::NodeCounters& known);
   Timing own_timing();
   bool may_a_record_be_full();
   Outcome agree_on_timing(Timing& all);
@@ -172,7 +173,7 @@ class CheckpointSteps {
   Outcome entrust(const std::vector<HomeInMove>& homes);
   StepSequence take_images_sent_home(std::vector<Rank> at_home);
   RankTable present_ranks() const;
-  Map present_map();
+  Map map_of(const engine::NodeCounters& known) const;
 
   // See ProcessMutex. It ends early if the program's own code is to run.
   std::optional<os::StandardArithmetic> arithmetic_{std::in_place};
@@ -199,6 +200,7 @@ class CheckpointSteps {
   bool leaves_moves_to_timestep_ = false;
   bool declares_ = false;         // This rank, of the timestep that begins.
   std::optional<Sequence> base_;  // The number of that call, if all have declared it.
+  std::optional<std::vector<NodeId>> idle_nodes_;  // As it began, if this rank has asked.
 };
 
 template <class Spell>

@@ -112,6 +112,7 @@ class CheckpointStore final : public client::CheckpointLayer {
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
   SaveTimer timer{settings.timing};
   Replay replay{settings};
+  std::optional<std::vector<NodeId>> idle_since_base;  // Ascending. Only a node's first rank knows.
   bool is_save_put_off = false;         // Since some rank had not read its state in time.
   Wish wish_in_last_save = Wish::stay;  // Since the last restore.
   bool is_declared_replayable = false;  // The timestep that this rank is in.

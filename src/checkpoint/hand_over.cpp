@@ -32,9 +32,8 @@ RankTable CheckpointSteps::present_ranks() const {
   return {homes.shape(), homes.per_node(), Holders(homes.holders().spares(), era_->moves)};
 }
 
-Map CheckpointSteps::present_map() {
+Map CheckpointSteps::map_of(const engine::NodeCounters& known) const {
   const RankTable ranks = present_ranks();
-  const engine::NodeCounters known = session_.counters();
   Map map(ranks.shape());
   map.set_holders(ranks.holders());
   for (const NodeId node : known.dead) map.set_live(node, false);
@@ -116,7 +115,7 @@ Outcome CheckpointSteps::choose_movers(const std::vector<Petition>& petitions,
 void CheckpointSteps::plan_moves(const std::vector<Petition>& petitions,
                                  std::vector<HomeInMove>& homes) {
   const RankTable ranks = present_ranks();
-  const Map map = present_map();
+  const Map map = map_of(session_.counters());
   const std::vector<NodeId> movers = gridcast::choose_movers(map, ranks, petitions, partners());
   if (movers.empty()) return;
   for (const NodeId node : movers)

@@ -22,7 +22,6 @@ Seconds time_between_deaths(const SaveTimer::Reading& all) {
 
 SaveTimer::Reading SaveTimer::read(Time now, std::int64_t deaths, bool must_save,
                                    Duration spared) const {
-  const Duration since_save = now - saved_at_.value_or(now);
   const bool has_made_most =
       timing_.most_timesteps != 0 && std::cmp_greater_equal(timesteps_, timing_.most_timesteps);
   return {.must_save = must_save || has_made_most ? 1 : 0,
@@ -31,8 +30,8 @@ SaveTimer::Reading SaveTimer::read(Time now, std::int64_t deaths, bool must_save
           .window = timing_.window.value_or(Duration()),
           .lag = due_ ? now - *due_ : Duration::min(),
           .greatest_lag = greatest_lag_,
-          .since_save = since_save,
-          .at_risk = std::max(since_save - spared, Duration()),
+          .since_save = since_save(now),
+          .at_risk = std::max(since_save(now) - spared, Duration()),
           .age = now - born_at_.value_or(now),
           .cost = cost_};
 }
@@ -42,6 +41,7 @@ bool SaveTimer::agree(const Reading& all, Time now) {
   is_starting_ = all.lag == Duration::min();
   lag_ = std::max(all.lag, Duration());
   greatest_lag_ = std::max(all.greatest_lag, lag_);
+  has_new_deaths_ = all.deaths > std::exchange(deaths_, all.deaths);
   // Slack that was not used is gone.
   due_ = due_ ? *due_ + std::min(all.lag, Duration()) : now - lag_;
   if (!saved_at_) saved_at_ = now - all.since_save;
@@ -61,7 +61,8 @@ bool SaveTimer::is_due(const Reading& all) {
 }
 
 bool SaveTimer::is_catching_up() const {
-  return has_clock() && lag_ > window_ / kWindowsToATolerance && lag_ < greatest_lag_;
+  return has_clock() && lag_ > window_ / kWindowsToATolerance &&
+         (has_new_deaths_ || lag_ < greatest_lag_);
 }
 
 void SaveTimer::note_timestep_begun() {

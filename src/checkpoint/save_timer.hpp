@@ -14,7 +14,9 @@
 // 4. `save-every` timesteps have been made.
 //
 // All the time since the save is at risk if a death would send all back. If it would be replayed,
-// only that is which the rank has spent outside its calls, and the time to read the record.
+// only that is which the rank has spent outside its calls, and the time to read the record. But
+// all of it counts again once half of the spares have come since the save: they lack the record, so
+// a death would send its ranks to a far spare, or all ranks back.
 //
 // journal/decisions/timed-saves.md has the timers that were tried.
 #pragma once
@@ -59,7 +61,10 @@ class SaveTimer {
   bool agree(const Reading& all, Time now);
   Duration lag() const { return lag_; }  // As last agreed.
   bool has_clock() const { return window_ > Duration(); }
-  bool is_catching_up() const;  // It is behind, but less so than it has been since the last save.
+  bool has_agreed() const { return born_at_.has_value(); }  // A newcomer has not.
+  Duration since_save(Time now) const { return now - saved_at_.value_or(now); }
+  // It is behind, but by a death in the last timestep, or by less than it has been since the save.
+  bool is_catching_up() const;
   void note_timestep_begun();
   void note_save(Duration cost, Time now);
   // The timesteps since the last save are to be made again, and the job's clock does not wait.
@@ -74,6 +79,8 @@ class SaveTimer {
   bool is_starting_ = false;  // The job's clock starts after any save of its first timestep.
   Duration lag_{};
   Duration greatest_lag_{};
+  std::int64_t deaths_ = 0;
+  bool has_new_deaths_ = false;
   std::optional<Time> saved_at_;
   std::optional<Time> born_at_;
   // The lesser of the last two saves' costs counts, since a pause may have struck one.

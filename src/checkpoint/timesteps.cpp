@@ -23,7 +23,10 @@ namespace {
 constexpr std::string_view kUndeclared = "a timestep was not declared replayable by all ranks";
 
 // A newcomer copies each result from memory or from a file, and hashes its own inputs.
-constexpr std::chrono::duration<double> kTimeToRecallAByte(1 / 2e9);
+Duration time_to_recall(const ReplayRecord& record) {
+  constexpr std::chrono::duration<double> kOfAByte(1 / 2e9);
+  return std::chrono::round<Duration>(kOfAByte * record.bytes_heard());
+}
 
 // 0 if the record is not spoilt, and 1 for a cause that is not listed.
 std::int64_t number_of_cause(std::string_view cause) {
@@ -69,6 +72,17 @@ void CheckpointSteps::add_news_of_node(Timing& own) {
     replay.record.note_room_of_spares(known->room_of_listeners);
     if (replay.is_recording) own.minus_capacity = -replay.record.capacity();
   });
+  if (declares_ && have_spares_missed_the_base(*known))
+    own.reading.at_risk = own.reading.since_save;
+}
+
+// Whether half of them or more have come since. A newcomer cannot tell.
+bool CheckpointSteps::have_spares_missed_the_base(const engine::NodeCounters& known) {
+  const std::vector<NodeId>& idle = idle_nodes_.emplace(map_of(known).idle_nodes());
+  std::optional<std::vector<NodeId>>& listeners = store_.idle_since_base;
+  if (!listeners) return false;
+  std::erase_if(*listeners, [&](NodeId it) { return !std::ranges::binary_search(idle, it); });
+  return !idle.empty() && 2 * listeners->size() <= idle.size();
 }
 
 CheckpointSteps::Timing CheckpointSteps::own_timing() {
@@ -84,9 +98,8 @@ CheckpointSteps::Timing CheckpointSteps::own_timing() {
       own.recorded_timesteps = replay.record.timesteps();
       own.minus_capacity = -replay.record.capacity();
     }
-    const auto to_recall = kTimeToRecallAByte * replay.record.bytes_heard();
     if (own.spoilt_by == 0)
-      spared = std::max(replay.waited - std::chrono::round<Duration>(to_recall), Duration());
+      spared = std::max(replay.waited - time_to_recall(replay.record), Duration());
   });
   const bool must_save =
       store_.sizes.empty() || store_.is_save_put_off || store_.settings.is_asked_to_stop();
@@ -157,6 +170,9 @@ Outcome CheckpointSteps::begin_timestep_with_all() {
     if (!base_) replay.stop_recording(kUndeclared);
     if (all.spoilt_by != 0) replay.stop_recording(cause_numbered(all.spoilt_by));
     if (replay.is_recording) replay.record.add_timestep(*base_);
+    // A newcomer did not wait through the earlier timesteps, but the next one need not either.
+    if (!store_.timer.has_agreed())
+      replay.waited = all.reading.since_save - all.reading.at_risk + time_to_recall(replay.record);
   });
   const bool is_due = store_.timer.agree(all.with_wish_for_base(), store_.settings.now());
   if (all.reading.window > Duration()) {
@@ -179,6 +195,9 @@ Outcome CheckpointSteps::save_through_replays(std::optional<Outcome> last_try) {
     session_.under_lock([this] { store_.replay.is_saving = false; });
     last_try = save();
   }
+  // No replay would redo what has followed the confirmation, such as a move.
+  const Duration since_save = store_.timer.since_save(store_.settings.now());
+  if (!failed(*last_try)) session_.change_record([&] { store_.replay.waited = since_save; });
   return std::move(*last_try);
 }
 
@@ -252,6 +271,7 @@ engine::DigestKeepers CheckpointSteps::digest_keepers() {
 void CheckpointSteps::note_confirmation() noexcept {
   Replay& replay = store_.replay;
   store_.is_save_put_off = false;
+  store_.idle_since_base = std::exchange(idle_nodes_, std::nullopt);
   if (session_.out_of_reach()) return;
   if (!base_) {
     return session_.change_record([&] {

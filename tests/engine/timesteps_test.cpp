@@ -193,6 +193,40 @@ TEST(TimedSaves, LetRanksGoHomeOnlyOnceTheJobHasCaughtUp) {
   EXPECT_LT(*std::ranges::upper_bound(saves, 3), job.moved_at.front());
 }
 
+// No timestep makes up any time, so going home need not wait for that.
+TEST(TimedSaves, LetNoRanksGoHomeInTheTimestepOfAnotherDeath) {
+  TimedJob job;
+  job.bytes_to_broadcast = 1000;
+  job.timing = {.window = 900ms, .most_timesteps = 4};
+  job.in_timestep[1] = [&] { job.simulation->kill(NodeId{5}); };
+  job.in_timestep[5] = [&] { job.simulation->restart(NodeId{5}); };
+  job.in_timestep[7] = [&] { job.simulation->kill(NodeId{2}); };
+  EXPECT_THAT(job.saves(14), ElementsAre(0, 4, 8, 12));
+  EXPECT_THAT(job.moved_at, ElementsAre(12));
+}
+
+// Nearly all the time is spent in the broadcast, which no newcomer would wait for.
+TEST(TimedSaves, StayRareAfterADeathThatWasReplayed) {
+  TimedJob job;
+  job.bytes_to_broadcast = 1'000'000;
+  job.work = [](Rank /*rank*/, int /*step*/) { return 0s; };
+  job.in_timestep[25] = [&] { job.simulation->kill(NodeId{5}); };
+  EXPECT_THAT(job.saves(40), ElementsAre(0));
+}
+
+// The other spare has come since the last save, so a second death would send all back.
+TEST(TimedSaves, ComeAsWithoutReplayOnceNoSpareHasTheWholeRecord) {
+  TimedJob job;
+  job.bytes_to_broadcast = 1'000'000;
+  job.work = [](Rank /*rank*/, int /*step*/) { return 0s; };
+  job.in_timestep[1] = [&] { job.simulation->kill(NodeId{3}); };
+  job.in_timestep[3] = [&] { job.simulation->restart(NodeId{3}); };
+  job.in_timestep[5] = [&] { job.simulation->kill(NodeId{5}); };
+  job.in_timestep[36] = [&] { job.simulation->kill(NodeId{2}); };
+  EXPECT_LE(job.saves(40).at(1), 36);
+  EXPECT_THAT(job.restored, ElementsAre(0));
+}
+
 // The program gets a state that is saved, so that no save is due.
 void with_a_checkpoint(const std::function<void(Communicator&, const RankState&)>& program) {
   simulate({.first_map = Map({2, 2}), .keeps_checkpoints = true}, [&](Communicator& world) {
