@@ -47,6 +47,12 @@ def _struck(job: Scenario, faults: list[dict[str, object]]) -> Scenario:
     return dataclasses.replace(job, faults=faults)
 
 
+def _crowded(name: str, settings: dict[str, str], expects: tuple[str, ...]) -> Scenario:
+    """Outputs of over 2 MB are decoded past the cache."""
+    job = _job(f"crowded-{name}", settings, (*COMPRESSED, *expects))
+    return dataclasses.replace(job, on_one_core=True, most_bytes=6_000_000, splits="rows", patience=120)
+
+
 QUICK = Scenario("quick-coding", 3, 3, seed=71, calls=40, has_land=True, splits="rows", patience=600)
 QUICK.settings, QUICK.isolation_seconds = {"suspicion-timeout": "600s"}, 600
 QUICK.strikes, QUICK.expects = {4: kills("started:12", "delivered:9")}, (*CHANGES, *COMPRESSED)
@@ -73,4 +79,6 @@ ALL = [
         _job("deaths", TCP, (*COMPRESSED, *CHANGES)),
         link_storm(70, LINKS, 8) + restarts(3, 1.3, [0, 6, 15, 6, 0]),
     ),
+    _struck(_crowded("links", SLOW, ("resent",)), SPOILED),
+    _struck(_crowded("deaths", SLOW, CHANGES), link_storm(70, LINKS, 8) + restarts(3, 2.5, [0, 6, 15, 6, 0])),
 ]

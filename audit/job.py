@@ -77,6 +77,7 @@ class Scenario:
     nests: bool = False  # Lasting communicators have brief splits and subgroups of their own.
     all_types: bool = False  # Every type with every operation. Not together with `nuisances`.
     has_land: bool = False  # Stretches of the inputs are zero, and a run without faults is not compressed.
+    on_one_core: bool = False  # Nodes then wait for it, and so bundle their coded packets.
     trades: int = 0  # One call in so many is an exchange or an all-to-all.
     throws: int = 0  # Beside one request in so many, an exception is thrown and caught.
     window: int = 4  # One more than the most requests that stay open on a communicator.
@@ -355,7 +356,9 @@ def play(scenario, gridcast, clients, folder):
     (folder / "kills").touch()
     (folder / "commands").touch()
     with open(folder / "output", "w") as output:
-        launcher = subprocess.Popen(scenario.command(gridcast, clients, folder),
+        cores = sorted(os.sched_getaffinity(0))
+        confined = ["taskset", "-c", str(cores[os.getpid() % len(cores)])] if scenario.on_one_core else []
+        launcher = subprocess.Popen([*confined, *scenario.command(gridcast, clients, folder)],
                                     env={**os.environ, "TMPDIR": str(folder)},
                                     stdin=subprocess.DEVNULL, stdout=output, stderr=output)
         try:
