@@ -161,6 +161,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A quicker build, and CI](decisions/quick-build.md)
 - [Fewer bytes on slow links](decisions/coding.md)
 - [Coding where CPU is short](decisions/coding-short-of-cpu.md)
+- [Bundles, and decoding straight into the output](decisions/bundles.md)
 - [How idle disks vote](decisions/how-idle-disks-vote.md)
 - [The launcher beside the manuals of srun, systemd, signals, wait and flock](decisions/the-launcher-beside-the-manuals.md)
 
