@@ -55,7 +55,13 @@ fs::path OpenFolder::path_of(const Name& name) const { return name.empty() ? pat
 
 os::Descriptor OpenFolder::open(const Name& name, int flags) const {
   if (!is_held()) return {};
-  return os::Descriptor(::openat(held_.get(), spelling_of(name), flags | O_CLOEXEC, 0666));
+  const auto attempt = [&] {
+    return ::openat(held_.get(), spelling_of(name), flags | O_CLOEXEC, 0666);
+  };
+  const int file = attempt();
+  // A FUSE file system looks a name up and then creates it. If another machine creates it in
+  // between, that fails even without O_EXCL.
+  return os::Descriptor(file < 0 && errno == EEXIST ? attempt() : file);
 }
 
 std::optional<struct stat> OpenFolder::status(const Name& name) const {
