@@ -266,7 +266,8 @@ Result BenchRunner::conclude(RunInfo run_info) {
   }
   Result result = results_.conclude();
   result.run_info = std::move(run_info);
-  timeline_.conclude(result);
+  const auto& checkpoints = config_.workload.checkpoints;
+  timeline_.conclude(result, checkpoints && checkpoints->replay);
   result.takeovers = find_takeovers(result, config_.workload);
   result.run_info.emulated = config_.emulated;
   result.run_info.algorithms = config_.algorithms;

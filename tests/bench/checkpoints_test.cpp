@@ -174,6 +174,21 @@ TEST(WorkloadWithCheckpoints, ReplaysTheRootThoughOnlyItsStateAndItsScatterHaveR
   EXPECT_EQ(result.timesteps[2].lost_seconds, 0);
 }
 
+TEST(WorkloadWithCheckpoints, ChargesAReplayThatFallsBetweenTimesteps) {
+  const auto play = [](const std::string& faults) {
+    return rehearse(workload_text(kGrid, kSecondLongSum, faults, 5) +
+                    "checkpoint = {bytes = '500kB', replay = true, every = 8}\n");
+  };
+  const auto end = static_cast<int>(play("").timesteps[2].seconds * 1e6);
+  // From the end of the sum, through both barriers, to the next sum.
+  for (int after = end - 1000; after < end + 3000; after += 250) {
+    const Result result =
+        play(fmt::format("{{kind = 'kill', timestep = 2, after = '{}us', nodes = [6]}}", after));
+    ASSERT_EQ(result.takeovers.size(), 1U);
+    EXPECT_GT(result.takeovers[0].seconds_lost, 0.5) << after - end;  // One state through a port.
+  }
+}
+
 TEST(WorkloadWithCheckpoints, IsRefusedIfItCouldNotRun) {
   const auto refusal_of = [](const std::string& text, const char* why) {
     EXPECT_THAT([&] { produce(text); }, ThrowsMessage<std::invalid_argument>(HasSubstr(why)));

@@ -17,6 +17,12 @@ Chance chance_of_a_map(FaultKind kind) {
   return launch::strikes_links(kind) && kind != FaultKind::cut ? Chance::likely : Chance::sure;
 }
 
+bool moves_ranks(const std::vector<MapInUse>& maps, Epoch epoch) {
+  const auto after = std::ranges::find(maps, epoch, &MapInUse::epoch);
+  return after != maps.end() && after != maps.begin() &&
+         after->map.holders() != std::prev(after)->map.holders();
+}
+
 }  // namespace
 
 void FaultTimeline::struck(InjectedFault strike) {
@@ -96,6 +102,13 @@ std::uint32_t FaultTimeline::timestep_charged_for(Time moment) const {
   return (next == parts_.end() ? parts_.back() : *next).timestep;
 }
 
+// The moment itself, if the clock runs then or never does again.
+Time FaultTimeline::timed_again_after(Time moment) const {
+  const auto next = std::ranges::lower_bound(parts_, moment, {},
+                                             [](const TimedPart& part) { return part.when.to; });
+  return next == parts_.end() ? moment : std::max(moment, next->when.from);
+}
+
 // Each kill or move explains one departure.
 std::set<NodeId> FaultTimeline::evicted() const {
   std::multimap<NodeId, Time> kills;
@@ -143,7 +156,7 @@ void FaultTimeline::charge(std::vector<Interval> stalls, Result& result) const {
   }
 }
 
-void FaultTimeline::conclude(Result& result) const {
+void FaultTimeline::conclude(Result& result, bool may_replay) const {
   std::vector<Interval> stalls;
   for (const InjectedFault& strike : strikes_) {
     if (strike.fault.kind != FaultKind::pause && strike.fault.kind != FaultKind::stall) continue;
@@ -174,7 +187,11 @@ void FaultTimeline::conclude(Result& result) const {
     // The job goes on while a healed link waits to return, an evicted node sleeps, or a link
     // that still carries something is being judged.
     const bool held_up = kind == "kill" || kind == "restart" || kind == "cut";
-    stalls.push_back({held_up ? from : when.from, when.to});
+    // Survivors sit out a replay in their next call, which may be an untimed barrier. They cannot
+    // tell that wait from the checking of buffers around it, so both are charged.
+    const bool is_replay = may_replay && moves_ranks(result.maps, epoch);
+    stalls.push_back(
+        {held_up ? from : when.from, is_replay ? timed_again_after(when.to) : when.to});
   }
   charge(std::move(stalls), result);
   result.strikes = strikes_;

@@ -21,7 +21,7 @@ class FaultTimeline {
   void timed(std::uint32_t timestep, Interval when) { parts_.push_back({timestep, when}); }
 
   // Also charges to each timestep the recoveries that ran while its clock was stopped.
-  void conclude(Result& result) const;
+  void conclude(Result& result, bool may_replay = false) const;
 
  private:
   struct TimedPart {
@@ -34,6 +34,7 @@ class FaultTimeline {
                                      Time map) const;
   const InjectedFault* cause_of(Time previous_map, Time map) const;
   std::uint32_t timestep_charged_for(Time moment) const;
+  Time timed_again_after(Time moment) const;
   std::set<NodeId> evicted() const;
   void charge(std::vector<Interval> stalls, Result& result) const;
 

@@ -49,6 +49,12 @@ double usual_seconds(const Result& result, bool times_saves) {
   return all.empty() ? 0 : all[(all.size() - 1) / 2];
 }
 
+// A replay in a timestep's closing barrier counts in the next timestep.
+std::uint32_t last_timestep_held_by(const MapInUse& map, const Result& result) {
+  const auto recovery = std::ranges::find(result.recoveries, map.epoch, &Recovery::epoch);
+  return std::max(map.timestep, recovery != result.recoveries.end() ? recovery->timestep : 0);
+}
+
 // The timesteps that a takeover is charged.
 struct Charges {
   const InjectedFault* cause = nullptr;
@@ -141,7 +147,8 @@ std::vector<Takeover> find_takeovers(const Result& result, const workload::Workl
         charged.going_home.insert(map.timestep);
         continue;
       }
-      for (std::uint32_t number = takeover.timestep; number <= map.timestep; ++number)
+      const std::uint32_t last = may_replay ? last_timestep_held_by(map, result) : map.timestep;
+      for (std::uint32_t number = takeover.timestep; number <= last; ++number)
         charged.struck.insert(number);
     }
   }
