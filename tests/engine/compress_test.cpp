@@ -48,8 +48,16 @@ class CountingMemory final : public engine::LocalMemory {
   fabric::Payload decode(fabric::Payload coded, std::size_t most_bytes) override {
     fabric::Payload plain = LocalMemory::decode(std::move(coded), most_bytes);
     buffered_bytes += plain.size;
+    decoded += plain.size > 0 ? 1 : 0;
     return plain;
   }
+  fabric::Payload decode_to_output(const fabric::Payload& coded, const engine::RankBytes& place,
+                                   std::size_t output_size) override {
+    fabric::Payload plain = LocalMemory::decode_to_output(coded, place, output_size);
+    decoded += plain.size > 0 ? 1 : 0;
+    return plain;
+  }
+  std::size_t decoded = 0;  // Packets.
   std::size_t buffered_bytes = 0;
   std::size_t looks = 0;
   std::size_t looked_at_bytes = 0;
@@ -285,22 +293,30 @@ TEST(Compress, SendsWhatIsLostOfABundleAgainAndNothingElse) {
     std::size_t bundles = 0;
     std::size_t due_again = 0;
     std::size_t sent_again = 0;
+    std::size_t to_decode = 0;
     std::set<std::tuple<NodeId, std::uint32_t, std::uint32_t, std::uint32_t>> seen;
     job.setup.warn = [](std::string_view /*text*/) {};
     job.setup.tamper = [&](fabric::Packet& packet) {
       if (!fabric::has_data(packet) || !packet.route.empty()) return;
       const bool is_bundle = engine::opcode_of(packet) == engine::Opcode::bundle;
-      for (const auto& [label, payload] : is_bundle ? engine::unbundle(packet.label, packet.payload)
-                                                    : engine::BundleParts{{packet.label, {}}}) {
+      engine::BundleParts parts = is_bundle ? engine::unbundle(packet.label, packet.payload)
+                                            : engine::BundleParts{{packet.label, {}}};
+      for (const auto& [label, payload] : parts) {
         sent_again +=
             seen.emplace(packet.source, label.sequence, label.tag, label.amount).second ? 0 : 1;
       }
-      if (is_bundle && ++bundles % 2 == 0) due_again += spoil(packet, bundles / 2);
+      const std::size_t lost = is_bundle && ++bundles % 2 == 0 ? spoil(packet, bundles / 2) : 0;
+      due_again += lost;
+      parts.resize(parts.size() - lost);
+      to_decode += std::ranges::count_if(parts, [](const engine::BundlePart& part) {
+        return engine::is_coded(engine::opcode_of(part.label));
+      });
     };
     job.run();
     EXPECT_TRUE(job.has_bits_of(raw));
     EXPECT_GT(bundles, 50);
     EXPECT_EQ(sent_again, due_again);
+    EXPECT_EQ(job.memory.decoded, to_decode);  // Nothing is taken that will come again.
   }
 }
 
