@@ -113,7 +113,15 @@ A guess is no evidence. So without a `bandwidth`, a port is now tested only if i
 | The twelve sums | 2.13 to 4.27, three of them over 2.9 | 2.15 to 2.39 |
 | The twelve timesteps | 4.97 to 9.07, five of them over 5.7 | **4.98 to 5.54** |
 
-The two builds did not take turns. The aim is 5.7 s, which is 0.13 of [Open MPI's 43.6](../measurements/mpi-and-threads-on-an-idle-machine.md).
+Those two builds did not take turns. On an idle machine of 32 cores they did, in three runs of three timesteps:
+
+| timesteps, s | first run | second | third |
+| --- | --- | --- | --- |
+| Before | 6.57, 4.92, 6.44 | 6.32, 4.91, 6.49 | 6.42, 4.96, 5.00 |
+| After | 5.44, 4.96, 5.06 | 5.43, 4.97, 5.02 | 5.44, 4.93, 5.04 |
+
+The aim is 5.7 s, which is 0.13 of [Open MPI's 43.6](../measurements/mpi-and-threads-on-an-idle-machine.md), which was not run again.
+Plain MPI under `--mpi` ran only on eight cores, of a machine with a load of 120. Its timesteps took 6.28, 5.66, 5.43; 5.97, 5.38, 5.35; and 5.83, 5.89, 5.37 s. So their median just meets the aim, and four of nine miss it. No sum took over 2.6 s.
 
 **What it costs.** A port that is slow from the start holds everybody to its rate, so there might be no faster peak to hold it against. But its neighbours take in their first windows faster.
 I simulated 4x4 at five rates from 2 to 250 MB/s, with sums, broadcasts or both. That is 15 healthy jobs, and 45 with one port at 0.4, 0.1 or 0.02.

@@ -67,7 +67,7 @@ That model also excused any two deaths that overlap. Of three ranks, any two are
 
 ## Wrong designs
 
-The protocol above passed at its first search. These are its 24 planted bugs, each of which `tools/check-model bugs replay` finds. Several are what the engine would do if it were left as it is.
+The protocol above passed at its first search. These are its first 24 planted bugs, each of which `tools/check-model bugs replay` finds. Several are what the engine would do if it were left as it is.
 I read the assertion that each breaks. The table has the plainest case, which need not be the first that Spin meets.
 
 | design | counter-example |
@@ -122,7 +122,7 @@ an earlier newcomer goes on with its program between a second replay's tally and
 
 Two newcomers that have traded blocks find that only at the call that needs them, since the record has digests and no lists. That costs a fetch in vain.
 
-**Hashing** is XXH3, at issue and on the rank's own thread. It took 16 ms of CPU time for 256 MB, on a loaded machine. So the target's root adds about 28 ms to a timestep of 4.8 s, and any other rank 8 ms. That was not worth overlapping with the data.
+**Hashing** is XXH3, at issue and on the rank's own thread. It took 16 ms of CPU time for 256 MB, on a loaded machine. So the target's root adds about 28 ms to a timestep of 4.8 s, and any other rank 8 ms. That was not worth overlapping with the data, until [ranks shared cores](keeping-the-clock.md#digests).
 
 **The timer** counts as at risk only the time outside the world's calls, if a death would be replayed. A job that is behind then spends no slack on a save that protects less than it costs.
 `begin_timestep()` also saves when another timestep like the last would pass a bound, and after each restore, since a restored checkpoint has no record.
