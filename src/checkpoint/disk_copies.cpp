@@ -74,9 +74,10 @@ void DiskSteps::write_copy(const Images& image) noexcept {
   state_.parts.emplace_back(part, true);
   state_.late_look.reset();
   begin(DiskPhase::writing, [path = settings_.folder, part, image, keeps = state_.is_keeping,
-                             on_progress = settings_.on_disk_progress] {
+                             room = room_to_leave(), on_progress = settings_.on_disk_progress] {
     const storage::CheckpointFolder folder(path);
     folder.claim(part.run, part.checkpoint.attempt);
+    storage::KeptCheckpoints(folder.files(), part.run).leave_room(room);
     folder.write_part(part, true, image.bytes(), on_progress);
     if (keeps) folder.keep_parts(std::array{std::pair(part, true)});
   });

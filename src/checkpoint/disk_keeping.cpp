@@ -3,6 +3,8 @@
 //
 // Either happens unless some rank objects in the poll, so all ranks choose the same checkpoints,
 // and one with a new disk follows those that remember. Neither adds a collective or a wait.
+#include <numeric>
+
 #include "checkpoint/disk_steps.hpp"
 #include "storage/archive.hpp"
 
@@ -21,6 +23,12 @@ bool DiskSteps::objects_to_archiving() const {
   return settings_.archive.empty() || !state_.archive_thread.wait({}) ||
          (state_.last_round && os::clock_now() < *state_.last_round + pause) ||
          storage::is_recent(state_.older->archive.archived_at, settings_.archive_interval);
+}
+
+// About what one checkpoint takes of this disk. Each rank looks before each of its two parts, so
+// half of that stays free.
+std::uintmax_t DiskSteps::room_to_leave() const {
+  return 2 * std::reduce(store_.sizes.begin(), store_.sizes.end()) / ranks_ * state_.ranks_on_disk;
 }
 
 void DiskSteps::archive_if_due() noexcept {

@@ -68,7 +68,8 @@ struct DiskWork {
     storage::ArchiveProgress archive;
   };
   const std::shared_ptr<Older> older = std::make_shared<Older>();
-  bool is_keeping = false;  // The checkpoint that it last began to write.
+  std::size_t ranks_on_disk = 1;  // This one's, when they last told each other of their disks.
+  bool is_keeping = false;        // The checkpoint that it last began to write.
   storage::DiskThread archive_thread;
   std::optional<Time> last_round;
 

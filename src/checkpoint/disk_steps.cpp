@@ -203,16 +203,19 @@ void DiskSteps::write_parts() noexcept {
   begin(DiskPhase::writing, [path = settings_.folder, record = *state_.record, stamp = polled_,
                              own = store_.confirmed.own, copies = store_.confirmed.copies,
                              parts = state_.parts, disk = state_.disk, keeps = state_.is_keeping,
-                             older = state_.older, on_progress = settings_.on_disk_progress] {
+                             older = state_.older, room = room_to_leave(),
+                             on_progress = settings_.on_disk_progress] {
     const CheckpointFolder folder(path);
     const storage::Listing found = folder.claim(record.run, stamp.attempt);
     *disk = found.names();
     if (found.newest_record == storage::Stamp() || found.newest_record == record.stamp)
       folder.write_record_if_missing(record, found.disk);
     folder.make_room_for(stamp, record);
-    for (const auto& [part, is_copy] : parts)
+    for (const auto& [part, is_copy] : parts) {
+      storage::KeptCheckpoints(folder.files(), record.run).leave_room(room);
       folder.write_part(part, is_copy, (is_copy ? copies : own).of(static_cast<Rank>(part.rank)),
                         on_progress);
+    }
     if (!keeps) return;
     folder.keep_parts(parts);
     older->kept_at = storage::unix_seconds_now();

@@ -139,6 +139,7 @@ class DiskSteps {
 
   bool objects_to_keeping() const;
   bool objects_to_archiving() const;
+  std::uintmax_t room_to_leave() const;
   void archive_if_due() noexcept;
   std::function<void(const storage::CheckpointFolder&)> thinning_out() const;
 

@@ -218,6 +218,7 @@ void DiskSteps::begin_removal() noexcept {
 
 void DiskSteps::note_disks(const std::vector<RanksDisk>& disks) noexcept {
   state_.ranks_votes = votes_of(disks);
+  state_.ranks_on_disk = std::ranges::count(disks, disks[self_].names, &RanksDisk::names);
   state_.idle_machines = idle_beside(disks);
   // A folder that machines share is the only voter, and idle ones have it too.
   const auto is_elsewhere = [&](const RanksDisk& it) { return it.machine != disks[0].machine; };

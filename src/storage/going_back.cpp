@@ -44,8 +44,8 @@ CheckpointDescription checkpoint_on_disk(const CheckpointFolder& disk, std::stri
     if (record.checkpoint == stamp) return CheckpointDescription::of(record);
   }
   throw std::invalid_argument(fmt::format(
-      "--source: {} has no {}, and nothing was changed. If other disks have all its parts, this "
-      "one needs only `resume`",
+      "--source: {} has no {}, and nothing was changed. If other disks have all its parts, give "
+      "this one the same command without --source",
       disk.path().string(), name));
 }
 

@@ -160,6 +160,19 @@ void KeptCheckpoints::touch_old_files() const try {
   return;  // Another rank may be removing one.
 }
 
+// It looks again after the listing, so that ranks which share the disk all remove the same one.
+void KeptCheckpoints::leave_room(std::uintmax_t bytes) const try {
+  if (files_.available_bytes() >= bytes) return;
+  const std::vector<Stamp> listed = unheld();
+  if (listed.empty()) return;
+  files_.sync(home_);  // A journal frees the blocks only with its next commit.
+  const Stamp& oldest = listed.front();
+  if (stamps(kRemoved).empty() && files_.available_bytes() < bytes)
+    remove(folder_of(oldest), oldest);
+} catch (const std::system_error&) {
+  return;  // A save may succeed all the same.
+}
+
 std::vector<Name> KeptCheckpoints::dispensable() const try {
   std::vector<Name> folders;
   for (const Stamp& stamp : stamps(kRemoved))

@@ -63,6 +63,9 @@ class KeptCheckpoints {
   void thin_out(std::size_t most) const;  // Those that are held do not count.
   void touch_old_files() const;           // Against the purges of scratch file systems.
 
+  // Removes the oldest that is not held, if the disk has less room than this. Only a run's own
+  // writes make kept ones give way, so without some slack the program's would fail first.
+  void leave_room(std::uintmax_t bytes) const;
   // The folders that may go for room, with the first to go first.
   std::vector<Name> dispensable() const;
   std::uintmax_t dispensable_bytes() const;  // That no other name keeps in use.

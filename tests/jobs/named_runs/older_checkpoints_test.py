@@ -4,8 +4,8 @@ import json
 import re
 import shutil
 
-from harness import main, wait_until
-from named_runs.named_runs_test import NOT_FINISHED, NamedRunTest
+from harness import main, wait_until, within
+from named_runs.named_runs_test import NOT_FINISHED, STOPPED, NamedRunTest
 from network.sites_test import Site
 from troubled_run import TroubledRun
 
@@ -53,6 +53,24 @@ class OlderCheckpoints(NamedRunTest):
 
     def test_the_run_goes_back_in_a_shared_folder(self) -> None:
         self.check_going_back(shared=True)
+
+    def test_a_disk_that_lacks_the_source_says_how_its_stopped_run_is_reopened(self) -> None:
+        self.under_way(3)
+        [(first, step)] = self.listed("kept")
+        self.ask("stop", "state-0")
+        self.assert_all_end(STOPPED)
+        [kept] = self.disk(1).glob("kept-*")
+        shutil.rmtree(kept)
+        words = "--from-checkpoint", "--source", first
+        self.assertIn("without --source", self.assertEnds(self.command("create", 1, *words), 2))
+        self.assertEnds(self.command("create", 1, "--from-checkpoint"))
+        for machine in 0, 2:
+            self.assertEnds(self.command("create", machine, *words))
+        self.all.clear()
+        self.resume([1])
+        self.assert_says(1, "waiting, because")
+        self.resume([0, 2])
+        self.assert_says(0, f"] restored {step}\n")
 
     def test_a_copy_out_of_a_live_run_begins_another(self) -> None:
         self.under_way(3)
@@ -111,6 +129,15 @@ class ASmallDisk(TroubledRun, Site):
         self.assert_resumes(self.cut_power(), unless="no room|No space")
         self.assertTrue(self.goes_on(10), self.output())
         self.assertNotRegex(self.output(), "no room|No space|attempt 3")
+
+    def test_is_never_filled_with_kept_ones_so_the_program_can_write_there_too(self) -> None:
+        self.plan(3, "--keep", 5, "--keep-interval", "0s", columns=2)
+        self.steer("bytes", 1 << 20)
+        mounts = self.enclosure("-m", "mkdir disk-1 && mount -t tmpfs -o size=13m none disk-1")
+        self.entries[1] = ["nsenter", "-t", mounts.pid, "-m", "-w"]
+        self.under_way()
+        self.assertTrue(self.goes_on(10), self.output())
+        self.assertFalse(within(2, lambda: shutil.disk_usage(f"/proc/{mounts.pid}/cwd/disk-1").free < 1 << 20))
 
 
 if __name__ == "__main__":
