@@ -36,6 +36,11 @@ void archive_part(const ArchiveRound& round, ArchiveProgress& progress,
   if (const auto last = std::exchange(progress.copied, {}); last && !archive.lists(*last))
     on_partial();
   if (is_recent(newest, round.interval) || archive.lists(id.checkpoint)) return;
+  // The copy would count as the oldest, and be thinned out at once.
+  if (archive.lists_one_after(record.stamp.attempt)) {
+    throw std::runtime_error(
+        "it has a later attempt's, as after a backup was put back. Give the run another archive");
+  }
   if (newest == 0) files.sync_those_above();
   archive.remove_partial_before(record.stamp);
   archive.begin(record.stamp);

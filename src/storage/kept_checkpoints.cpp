@@ -76,6 +76,10 @@ std::vector<Stamp> KeptCheckpoints::stamps(std::string_view prefix) const {
   return found;
 }
 
+bool KeptCheckpoints::lists_one_after(const AttemptId& attempt) const {
+  return std::ranges::any_of(stamps(""), [&](const Stamp& it) { return it.attempt > attempt; });
+}
+
 UnixSeconds KeptCheckpoints::newest_kept_at() const {
   const std::vector<Stamp> listed = stamps("");
   if (listed.empty()) return 0;

@@ -53,6 +53,7 @@ class KeptCheckpoints {
   Name folder_of(const Stamp& checkpoint) const;
   Name partial_folder_of(const Stamp& stamp) const;
   bool lists(const Stamp& checkpoint) const { return files_.has(folder_of(checkpoint)); }
+  bool lists_one_after(const AttemptId& attempt) const;
   UnixSeconds newest_kept_at() const;  // Or 0.
 
   void begin(const Stamp& stamp) const;  // Makes its partial folder, and syncs that name.

@@ -236,6 +236,26 @@ TEST(AnArchive, IsSpacedByAgeAcrossJobs) {
   EXPECT_THAT(marks_in({job.archive()}, Kind::archived), ElementsAre(1));
 }
 
+TEST(AnArchive, ThatIsAheadOfABackupThatWasPutBackIsReported) {
+  KeepingJob job;
+  job.disk_of_row = {0, 0, 0};
+  job.save_each(1, 1);
+  fs::copy(job.disk(0), job.root / "backup", fs::copy_options::recursive);
+  job.save_each(2, 2);
+  job.settings.archive = job.archive();
+  job.save_each(3, 4);
+  fs::remove_all(job.disk(0));
+  fs::rename(job.root / "backup", job.disk(0));
+  std::atomic<int> warnings = 0;
+  job.settings.log_warning = [&](std::string_view line) {
+    EXPECT_THAT(std::string(line), HasSubstr("Give the run another archive"));
+    ++warnings;
+  };
+  job.save_each(5, 5);
+  EXPECT_GT(warnings, 0);
+  EXPECT_THAT(marks_in({job.archive()}, Kind::archived), ElementsAre(4, 3));
+}
+
 TEST(AnArchive, ThatHangsAndThenFailsDelaysNoSaveAndIsReported) {
   KeepingJob job;
   job.settings.archive = job.archive();
