@@ -25,7 +25,7 @@ std::byte* write_as_it_is(std::span<const std::byte> bytes, std::byte* out) {
   return std::copy(bytes.begin(), bytes.end(), out);
 }
 
-bool read_as_it_is(Reader& in, std::size_t size, Output& out) {
+bool read_as_it_is(Reader& in, std::size_t size, PlainWriter& out) {
   const std::byte* from = in.take(size);
   if (from != nullptr && size > 0) out.copy({from, size});
   return from != nullptr;
@@ -41,7 +41,7 @@ std::byte* write_words(std::span<const std::byte> plain, const Guess& guess, std
 }
 
 template <class Kernel>
-bool read_words(Reader& in, std::size_t size, Output& out) {
+bool read_words(Reader& in, std::size_t size, PlainWriter& out) {
   std::uint8_t lead = 0;
   if (!in.read(lead) || lead > size) return false;
   const std::size_t odd = (size - lead) % StripeCoder<Kernel>::kGroupBytes;
@@ -64,7 +64,7 @@ std::byte* write_stripes(std::span<const std::byte> plain, std::byte* out) {
 }
 
 template <template <class> class Kernel>
-bool read_stripes(Reader in, std::size_t size, Output& out) {
+bool read_stripes(Reader in, std::size_t size, PlainWriter& out) {
   for (std::size_t at = 0; at < size; at += kStripeBytes) {
     const std::size_t stripe = std::min(size - at, kStripeBytes);
     std::uint8_t word_bytes = 0;
@@ -79,7 +79,7 @@ bool read_stripes(Reader in, std::size_t size, Output& out) {
 
 struct Coder {
   std::byte* (*write)(std::span<const std::byte> plain, std::byte* out);
-  bool (*read)(Reader in, std::size_t size, Output& out);
+  bool (*read)(Reader in, std::size_t size, PlainWriter& out);
 };
 
 #ifdef __x86_64__
@@ -88,14 +88,15 @@ struct Coder {
                                                            std::byte* out) {
   return write_stripes<Avx2Kernel>(plain, out);
 }
-[[GRIDCAST_AVX2, gnu::flatten]] bool read_with_avx2(Reader in, std::size_t size, Output& out) {
+[[GRIDCAST_AVX2, gnu::flatten]] bool read_with_avx2(Reader in, std::size_t size, PlainWriter& out) {
   return read_stripes<Avx2Kernel>(in, size, out);
 }
 [[GRIDCAST_AVX512, gnu::flatten]] std::byte* write_with_avx512(std::span<const std::byte> plain,
                                                                std::byte* out) {
   return write_stripes<Avx512Kernel>(plain, out);
 }
-[[GRIDCAST_AVX512, gnu::flatten]] bool read_with_avx512(Reader in, std::size_t size, Output& out) {
+[[GRIDCAST_AVX512, gnu::flatten]] bool read_with_avx512(Reader in, std::size_t size,
+                                                        PlainWriter& out) {
   return read_stripes<Avx512Kernel>(in, size, out);
 }
 #endif
@@ -147,7 +148,7 @@ bool decode(std::span<const std::byte> coded, std::span<std::byte> plain, Instru
   const std::optional<Header> header = header_of(coded);
   if (!header || header->size != plain.size()) return false;
   const Reader stripes{&coded[kHeaderBytes], coded.last(kTrailerBytes).data()};
-  Output out(plain, stores);
+  PlainWriter out(plain, stores);
   return coder_for(instructions).read(stripes, plain.size(), out) &&
          out.checksum() == header->checksum;
 }

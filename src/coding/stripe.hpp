@@ -17,7 +17,7 @@
 #include <span>
 #include <utility>
 
-#include "coding/output.hpp"
+#include "coding/plain_writer.hpp"
 #include "coding/words.hpp"
 
 namespace gridcast::coding {
@@ -83,7 +83,7 @@ class StripeCoder {
 
   // A few groups at a time, so that their wet words take little of the cache, and the output
   // comes into it meanwhile.
-  static bool decode(Reader& in, std::size_t size, Output& output) {
+  static bool decode(Reader& in, std::size_t size, PlainWriter& output) {
     Word land = 0;
     if (!in.read(land)) return false;
     std::array<Marks, kStripeBytes / kGroupBytes> all_groups;
@@ -126,7 +126,7 @@ class StripeCoder {
  private:
   enum Coast : std::uint8_t { all_wet, all_land, coast, coast_with_flipped };
   static constexpr unsigned kHasSigns = 0x80;
-  static constexpr std::size_t kGroupsAtOnce = Output::kPieceBytes / kGroupBytes;
+  static constexpr std::size_t kGroupsAtOnce = PlainWriter::kPieceBytes / kGroupBytes;
 
   // For wet words, with a block of zeros before them, and what kernels may touch after the last.
   template <std::size_t Words>

@@ -11,11 +11,11 @@
 
 namespace gridcast::coding {
 
-class Output {
+class PlainWriter {
  public:
   static constexpr std::size_t kPieceBytes = 4096;
 
-  Output(std::span<std::byte> plain, Stores stores) : plain_(plain), next_(plain.data()) {
+  PlainWriter(std::span<std::byte> plain, Stores stores) : plain_(plain), next_(plain.data()) {
     if (stores == Stores::streaming) next_ = stream_.emplace(plain.data()).piece.data();
   }
 
