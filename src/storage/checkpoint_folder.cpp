@@ -178,6 +178,15 @@ void remove(const OpenFolder& files, const Name& entry, const Stamp& now) {
   if (files.rename(entry, doomed)) files.remove_all(doomed);
 }
 
+// Another rank may still be removing what its make_room_for() has renamed. To help it in every save
+// would be slow in a large shared folder.
+void finish_removals(const OpenFolder& files, const Stamp& next) {
+  for (const std::string& name : files.names_in()) {
+    if (stamp_in(name, kTemporary) == next) files.remove_all(name);
+  }
+  files.sync();
+}
+
 }  // namespace
 
 Name CheckpointFolder::file_of(const Stamp& record) { return name_of(kRecord, record); }
@@ -454,9 +463,18 @@ void CheckpointFolder::note_founding(std::uint64_t run, const AttemptId& attempt
 void CheckpointFolder::write_part(const PartId& part, bool is_copy,
                                   std::span<const std::byte> image,
                                   const OnProgress& on_progress) const {
-  with_room(files_, part.run, [&] {
+  const auto write = [&] {
     files_.make_folder(folder_of(part.checkpoint));
     write_stored_file(files_, file_of(part, is_copy), base::encode(part), image, on_progress);
+  };
+  with_room(files_, part.run, [&] {
+    try {
+      return write();
+    } catch (const std::system_error& error) {
+      if (!is_lack_of_room(error)) throw;
+    }
+    finish_removals(files_, part.checkpoint);
+    write();
   });
   files_.sync(folder_of(part.checkpoint));
   files_.sync();

@@ -1,8 +1,10 @@
 // Older checkpoints: kept, archived, copied out and gone back to, and power cuts in each of those.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
 #include <future>
+#include <mutex>
 
 #include "checkpoint/checkpoint_store.hpp"
 #include "storage/going_back.hpp"
@@ -155,6 +157,27 @@ TEST(KeptCheckpoints, GiveWayOldestFirstBeforeASaveIsRefusedForRoom) {
   job.save_each(3, 3);
   EXPECT_THAT(marks_in(job.disks()), ElementsAre(2));
   EXPECT_EQ(job.restored(), "mark 3");
+}
+
+TEST(KeptCheckpoints, StayIfTheRoomIsOnlyTakenByWhatAnotherRankIsStillRemoving) {
+  KeepingJob job;
+  job.disk_of_row = {0, 0, 0};
+  job.settings.keep_interval = 1h;
+  job.save_each(1, 2);
+  std::once_flag has_begun;
+  fs::path doomed;
+  job.on_sync([&](const fs::path& path, int /*descriptor*/) {
+    const auto stamp = storage::CheckpointFolder::checkpoint_in(path.parent_path().stem().string());
+    if (!stamp || path.filename() != "rank-1") return 0;
+    std::call_once(has_begun, [&] {
+      doomed = job.disk(0) / fmt::format("temporary-{}-{:016x}-{}.{:016x}", stamp->attempt.number,
+                                         stamp->attempt.nonce, stamp->call, 1);
+      fs::create_directory(doomed);
+    });
+    return fs::exists(doomed) ? ENOSPC : 0;
+  });
+  job.save_each(3, 3);
+  EXPECT_THAT(marks_in(job.disks()), ElementsAre(1));
 }
 
 TEST(KeptCheckpoints, AreTouchedBeforeAPurgeWouldTakeThemAndKeepTheirAge) {
