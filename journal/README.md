@@ -211,6 +211,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A check of `finish()`, lost states and stops](measurements/a-check-of-finish-and-stops.md)
 - [A check of MPI programs, second processes and sites](measurements/a-check-of-mpi-programs-and-sites.md)
 - [A check of moves home, near partners and saves in pieces](measurements/a-check-of-moves-home-and-pieces.md)
+- [A check of digests, bundles and moves](measurements/a-check-of-digests-bundles-and-moves.md)
 - [Verdicts on the promises, after the rules were rebuilt](measurements/verdicts-on-the-rules.md)
 - [Verdicts on replay and messages](measurements/verdicts-on-replay-and-messages.md)
 - [Verdicts on replayed batches and shared buffers](measurements/verdicts-on-replayed-batches-and-shared-buffers.md)
