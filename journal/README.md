@@ -191,6 +191,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A verdict for every promise](measurements/promise-verdicts.md)
 - [Verdicts on batches, checkpoints, moves and the new wirings](measurements/verdicts-on-the-new-features.md)
 - [Verdicts on named runs, standbys, rounds and link threads](measurements/verdicts-on-runs-and-rounds.md)
+- [Verdicts on the final code](measurements/verdicts-on-the-final-code.md)
 - [Verdicts after 10,000 real faults](measurements/verdicts-after-10000-faults.md)
 - [Verdicts after 100,000 schedules](measurements/verdicts-after-100000-schedules.md)
 - [What the first five audits found](measurements/audit-findings.md)
