@@ -11,7 +11,7 @@ The live checkpoint's records, votes and phases are as they were. All that is ne
 | When are the links made? | With the parts, before any record. | After the confirmation. A power cut then leaves a checkpoint that some disks list and others lack, and it pushes a whole one out. |
 | Who chooses it? | All ranks, in the poll that they make anyway. It is due unless some disk has a recent one. | Each disk by itself. A new disk would keep other checkpoints than the rest. |
 | How many by default? | Two, an hour apart, so the older is one to two hours old. | One. It is seconds old just after it is replaced, which is when it may be bad. |
-| A full disk | Kept ones go, oldest first, when a write lacks room. That holds for any `keep`. | Asking for the free space first. Quotas and other users' writes do not show there. |
+| A full disk | Kept ones go, oldest first, when less than a checkpoint is free, or a write lacks room. That holds for any `keep`. | Only the second, which [failed the program's own writes](../measurements/a-check-of-kept-checkpoints.md). Only the first: quotas and other users' writes do not show there. |
 | Who copies to the archive? | Each rank its own part, on another thread, from a file that it holds open. The rank that finds all parts renames the folder. | A phase of the protocol: a hung archive would stop confirmations. Launchers: they do not know which copy of a part is whose to send. |
 | Going back on the run's own disks | `create` writes one more record for the *last* attempt, which names the older checkpoint. | A record of a new attempt. A disk that was away until the run had gone on could outrank that attempt, and take the run back days later. |
 | Going on from a folder | A new run in a new folder, with the parts copied to one disk. Its first restore hands them out, as after a merge. | The same run. Disks that come back would hold newer records of it, and the disks that the command never saw would drop their newer checkpoint. |
