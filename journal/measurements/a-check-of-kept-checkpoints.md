@@ -28,7 +28,7 @@ These kills lose no cached writes. Three runs also reported a kept checkpoint th
 | 2 | A disk that lacked the source was said to need "only `resume`", but kept the old record of the run. After a stop, a finish or with other words, its `resume` ended if it came first, and the others waited. | Fixed in 96c93ecd: the message and the manual give the command that it needs. |
 | 3 | After a backup was put back, each new copy was the archive's oldest, and was removed at once. The log asked whether the machines share the folder. | 80f24426 logs the cause and copies nothing. The run still needs another archive. To order by time would let one wrong clock remove the newest. |
 | 4 | With `start_save()` on a shared disk, ranks wrote while another was still removing. With room for 2.0 to 2.3 checkpoints, 9 of 9 jobs of 53782fb5 had a save refused, so this is older than keeping. | 962748b2 finishes the removal first: 1 of 12 jobs, which had 1% to spare. |
-| 5 | A frozen archive holds each rank's part open. With room for 2.1 checkpoints, a save was refused. With room enough all saves succeeded, but the job could not end until the thaw, 45 s later. | Open, and in the manual. |
+| 5 | A frozen archive holds each rank's part open. With room for 2.1 checkpoints, a save was refused. With room enough all saves succeeded, but the job could not end until the thaw, 45 s later. | Open. Both are in the manual, and the first is a known issue with a test. |
 | 6 | A disk whose ranks have left never thins out its kept parts. And going back may keep the checkpoint before the newest, which a kill had left half removed. `--verify` then exits with 1, though the others are whole. | Open. The first is in the manual. |
 | 7 | Ranks that open different folders as "the newest" may read different steps. The ocean then computed from them, and ended with a mismatch of calls. | The manual says to give a copy or a name. |
 

@@ -1,10 +1,11 @@
 """An operator lists and copies a run's checkpoints, and goes back to a kept, copied or archived one."""
 
 import json
+import os
 import re
 import shutil
 
-from harness import main, wait_until, within
+from harness import known_issue, main, wait_until, within
 from named_runs.named_runs_test import NOT_FINISHED, STOPPED, NamedRunTest
 from network.sites_test import Site
 from troubled_run import TroubledRun
@@ -129,6 +130,25 @@ class ASmallDisk(TroubledRun, Site):
         self.assert_resumes(self.cut_power(), unless="no room|No space")
         self.assertTrue(self.goes_on(10), self.output())
         self.assertNotRegex(self.output(), "no room|No space|attempt 3")
+
+    @known_issue(
+        "lost job or node",
+        trigger="A run's archive is slow or hangs, and its disks have room for less than two and a half checkpoints.",
+        effect="The copy holds its checkpoint's files open, and saves are `refused` for room until it ends.",
+        way_round="Leave room for three checkpoints.",
+    )
+    def test_with_room_for_two_checkpoints_refuses_no_save_while_the_archive_hangs(self) -> None:
+        self.plan(3, "--archive", "archive", columns=2)
+        self.steer("bytes", 1 << 20)
+        mounts = self.enclosure("-m", "mkdir disk-1 && mount -t tmpfs -o size=9m none disk-1")
+        self.entries[1] = ["nsenter", "-t", mounts.pid, "-m", "-w"]
+        self.create()
+        [run] = self.disk(0).glob("run-*")
+        listed = self.folder / "archive" / run.name.replace("run", "archive") / "checkpoint-0-0000000000000001-1"
+        listed.mkdir(parents=True)
+        os.mkfifo(listed / "description")  # Nobody writes to it, so to open it hangs.
+        self.start_all()
+        self.wait_for(lambda: self.last("confirmed") >= 10, unless="no room|No space")
 
     def test_is_never_filled_with_kept_ones_so_the_program_can_write_there_too(self) -> None:
         self.plan(3, "--keep", 5, "--keep-interval", "0s", columns=2)
