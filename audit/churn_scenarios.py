@@ -8,14 +8,14 @@ import random
 from job import Scenario
 from long_scenarios import HASTY, spare_links
 from machine_scenarios import lose
-from scenarios import CHANGES, cut, reset, restart, timed, trouble
+from scenarios import CHANGES, UNPACED, cut, reset, restart, timed, trouble
 
 
 def _churning(name, seed, dice, shapes, **rest):
     job = Scenario(f"{name}-{seed}", *dice.choice(shapes), dice.choice((1, 1, 2)), churns=True,
                    wrap=seed % 4 != 3, brief_splits=2, least_bytes=50_000, patience=60,
                    splits=dice.choice(("idle", "idle", "idle,most")), **rest)
-    job.settings = {"emulate": "false", "forwarding": ("port", "port", "router")[seed % 3], **HASTY}
+    job.settings = {**UNPACED, "forwarding": ("port", "port", "router")[seed % 3], **HASTY}
     return job
 
 

@@ -4,14 +4,13 @@ import random
 from signal import SIGCONT, SIGSTOP
 
 from job import Scenario
-from scenarios import (CHANGES, EVICTS, MISUSE, border, chaos, cut, kill, kills, link_storm, pause,
-                       reset, restart, restarts, stall, trouble)
+from scenarios import (CHANGES, EVICTS, MISUSE, UNPACED, border, chaos, cut, kill, kills, link_storm,
+                       pause, reset, restart, restarts, stall, trouble)
 
 PACED = {"bandwidth": "200Mbit/s", "latency": "100us"}
 PORT = {**PACED, "forwarding": "port"}
 # A silent link is dropped at once, so that one collective lives through many maps.
 HASTY = {"heartbeat": "20ms", "link-timeout": "40ms"}
-UNPACED = {"emulate": "false"}
 ALL_THREE = {"splits": "rows,columns", "long_on": "world,rows,columns"}
 # The twin's short calls disagree, are wrong or are late all the time, and each costs a recovery.
 BESIDE_MISUSE = {"splits": "rows,columns,twin", "long_on": "world,rows,columns", "misuse": 6}

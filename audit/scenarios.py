@@ -7,6 +7,7 @@ from job import Scenario
 # Slow links keep data in flight most of the time, so that faults strike in the middle of it.
 SLOW = {"bandwidth": "200Mbit/s", "latency": "100us"}
 TCP = {**SLOW, "transport": "tcp"}
+UNPACED = {"emulate": "false", "transport": "tcp"}
 CHANGES = ("membership_changed",)
 EVICTS = ("membership_changed", "evicted")
 MISUSE = ("mismatch", "deadline_missed", "refused")
@@ -168,7 +169,7 @@ SMALL = [
     Scenario("damaged-mesh", 4, 5, 2, wrap=False, seed=13, gone=(7, 13), cut_off=(0,),
              settings={**SLOW, "dead": "7,13", "cut": "10-11"}, splits="rows,columns,odd",
              expects=EVICTS, faults=kill(3, 1, 5) + restart(10, 1, 5) + restart(12, 19)),
-    Scenario("unpaced", 3, 5, 2, seed=14, settings={"emulate": "false"}, most_bytes=2_000_000,
+    Scenario("unpaced", 3, 5, 2, seed=14, settings=UNPACED, most_bytes=2_000_000,
              expects=CHANGES, faults=storm(14, [0, 8], [(1, 2), (11, 6)], [3, 14], 5)),
     Scenario("long-vectors", 4, 4, seed=15, most_bytes=12_000_000, splits="twin", expects=CHANGES,
              faults=cut(3, 0, [(0, 4)]) + restart(8, 6) + cut(10, 0.1, [(2, 3)])),
@@ -311,7 +312,7 @@ CORNERS = [
         "big-buffers-stay-alive": {"rows": 1, "settings": {"suspicion-timeout": "1s"}},
         "far-behind": {"ranks_per_node": 2},
         "memory-during-a-wait": {"rows": 1, "ranks_per_node": 2},
-        "beyond-four-gigabytes": {"rows": 1, "columns": 2, "settings": {"emulate": "false"}},
+        "beyond-four-gigabytes": {"rows": 1, "columns": 2, "settings": UNPACED},
         "exit-with-a-call-open": RANK_3_DIES,
         "exit-destroys-a-buffer": RANK_3_DIES,
         "unreadable-input": {**RANK_3_DIES, "segfaults": 3, "exit_code": 139},
@@ -322,7 +323,7 @@ CORNERS = [
         "memory-during-a-wait+pauses": {"rows": 2, "columns": 2, "ranks_per_node": 2, "faults": (
             pause(2.8, 1.9, 3) + pause(8.5, 1.9, 0))},
         "beyond-four-gigabytes+faults": {
-            "rows": 1, "columns": 2, "settings": {"emulate": "false"},
+            "rows": 1, "columns": 2, "settings": UNPACED,
             "faults": trouble("flap", 1, 0, [(0, 1)], period="200ms")},
         "missing-node": {"settings": {"start-timeout": "4s"}},
     }.items()

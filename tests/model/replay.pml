@@ -236,9 +236,11 @@ end:
   do
   :: d_step { MAY_ISSUE(self) -> issue(self, USUAL) }
   :: d_step { MAY_ISSUE(self) && MAY_BE_ODD(self) -> has_been_odd = true; issue(self, ODD) }
-  // A digest may be made only as the input moves, so its own rank may have it as late as its keeper.
-  :: d_step { phase == RUNNING && HAS_CALLED(self) && !kept[AT(self, front)] ->
-              own[AT(self, front)] = input[self]; kept[AT(self, front)] = input[self] }
+  // A digest may be made only as the input moves, and then has yet to reach the keeper.
+  :: d_step { phase == RUNNING && HAS_CALLED(self) && !own[AT(self, front)] ->
+              own[AT(self, front)] = input[self] }
+  :: d_step { phase == RUNNING && HAS_CALLED(self) && own[AT(self, front)] && !kept[AT(self, front)] ->
+              kept[AT(self, front)] = input[self] }
   :: d_step { phase == RUNNING && ALL(HAS_CALLED) && !got[self] -> got[self] = RESULT }
   :: d_step { phase == RUNNING && input[self] && (next[self] < front || committed) ->
               if :: next[self] == front -> note_commit() :: else fi;

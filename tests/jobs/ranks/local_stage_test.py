@@ -37,7 +37,7 @@ class LocalStage(JobTest):
         self.play("collectives", "1x1")
 
     def test_long_collectives_are_right_between_nodes(self) -> None:
-        self.play("collectives", "1x3", "--emulate", "false")
+        self.play("collectives", "1x3", "--emulate", "false", "--transport", "tcp")
 
     def test_long_collectives_are_right_between_nodes_that_share_memory(self) -> None:
         self.play("collectives", "1x3", "--emulate", "false", "--transport", "memory")
