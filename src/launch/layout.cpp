@@ -94,7 +94,8 @@ std::size_t find_self(const Hosts& hosts, const Cluster& cluster,
   if (!cluster.machine.empty()) return named_host(hosts, cluster.machine);
   if (std::ranges::count_if(hosts, is_this_machine) != 1) {
     if (task) return task->number;
-    constexpr auto kUnknown = "cannot tell which of the hosts this is; say so with --machine";
+    constexpr auto kUnknown =
+        "cannot tell which of the hosts this is; say so with --machine, before the program";
     if (std::ranges::none_of(hosts, is_this_machine)) throw os::Unavailable(kUnknown);
     throw std::invalid_argument(kUnknown);
   }
