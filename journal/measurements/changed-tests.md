@@ -299,3 +299,52 @@ These needed no change, since earlier commits had put them back:
 `replay_causes` excuses two deaths by the script's trades, whoever the two are, and any death in the 5% of schedules with a short record. Of 1,200 schedules, 77 and 74 replays succeeded under those two excuses.
 
 **Runs.** 5,000 schedules of replays pass, and so do 100,000 of the launchers. Of 10,000 with `--prepare`, seed 1000521 fails, as on `53782fb5`: a latecomer that is displaced while it records the finish waits, which is a known issue.
+
+## Verdicts on the changes from `373ec845` to `928282c0`
+
+An independent check, by a model that wrote none of these changes, read their diffs. It also read those since `039f753c` that no verdict had named.
+By the tests' names, three went after `53782fb5`, and each has a successor. No test that passed has gained a mark of a known issue.
+
+### The tightened tests
+
+| test | verdict against `53782fb5` |
+| --- | --- |
+| The hung newcomer, with 2 s for 1 | **Stricter.** The old test allowed 100 s late, and any time early. The 2 s are simulated, and less than any term of the limit adds. |
+| A letter's disk, judged as the sender closes | **Stricter.** It keeps each old complaint, and adds some. But the three schedules that failed its first form were excused, and not mended: a host that gets the end just after the sender has closed is still sent a letter. |
+| Random numbers in an open batch | **Stricter.** Both excuses need what the old ones did, and a number that was really drawn. The failure of schedule 72 was the check's, since the manual names that cause. |
+| The ocean's strike, one commit earlier | **Stricter**, since the test is new and demands exact steps. The move took a race out of the aim, and not out of the demand. Both tests of takeovers passed 6 of 6 runs, at a load of about 70. |
+| The keeper rule | **Stricter, but for one case**: it now excuses a stand-in's death, which the old rule complained of. The manual allows that. It is also less independent, since it reads the library's own store: a library that kept needless images would widen its own excuse. |
+| A spoilt timestep; the ocean's restored steps; `--go-back`; the verifier's windows; `general`'s 600; the picture on a full disk | Stricter. Each keeps the old demand beside the new. |
+| `hears_of_a_stop_under_systemd` | Stricter. No test has two tellers at once, which is the race that is not mended. |
+
+300 further schedules of replays, from 20,000, passed. All went back 12 times for a keeper, 18 times for a sender and twice for a short record, and 451 deaths were replayed.
+
+### The others
+
+| change | verdict |
+| --- | --- |
+| One machine's links are shared memory without emulation too (`67e4fff2`) | **Looser, with no change to a test.** Each job under a lone launcher that named no transport stopped trying TCP, which is what real machines use. `tools/process-campaign` kept it for three of its eight such jobs. |
+| `replay.pml`: a digest is made as the input moves | **Looser.** One step gave it to its rank and its keeper, so no state had it on the way between them. It still found its planted bugs. |
+| Twelve marks that became "limit" | As strict as tests: each is still expected to fail. Each is on its topic's page, the hang of two custom operations too. **The README's count of issues fell by them, and by programs' errors and compilers' bugs, with nothing fixed.** |
+| `meetings_test.cpp` | As strict. The closed room went with its flag, and `meetings.pml` and a job's test have its successor. The new test of pieces passes if no meeting ever holds. |
+| `meetings.pml` | Stricter. Only its runs of two calls have a node that fails them. |
+| The job `meetings`, rewritten on its first day (`3bdbe251`) | Stricter in that the very next call must fail. Looser in that its ranks now wait while the fault strikes, and are in no meeting. |
+| The slow port with no bandwidth given (`08a7369d`) | Looser than its first form of the same day: two timesteps to name the port, for one. `53782fb5` had no such case. |
+| `draw_setup`: odd seeds bundle their coded packets | As strict. With data that shrinks, those seeds now play other packets than before. |
+| Side streams, link threads, the provider's scenes, the coder's fuzzer, the audit's crowded jobs, the documents' tests, `check-packages` | Stricter: only cases were added. |
+| The lists of exports; two planted bugs that follow the code; the tests' new folders | As strict. |
+| `d54f0329`: two tests are `@unsanitized` | As strict. They cannot run in that build, and still run in the usual one. |
+| `9c771d6f`: a Fortran rank asks for its mark | As strict. It still dies once, at the same call. |
+| `373ec845` | It only adds a test. |
+| The launchers' simulator with `--prepare`, the recorder's shared results, the audit's new families, `run_verdicts_test` | As strict or stricter. The new excuse for exit code 1 needs `--prepare`, and as many crashes or failures of it as attempts. |
+
+### What was put back
+
+The checker made these changes, so nobody else has judged them. Each restores what `53782fb5` did.
+
+- `tools/process-campaign` plays each of those eight jobs over both transports, with one seed. Two that had lost TCP were run over it, through 250 faults, with no complaint.
+- The audit's `churn`, `unpaced` and `beyond-four-gigabytes` jobs, and one test of `LocalStage`, name TCP again. The audit's were listed, and not played.
+- `replay.pml` makes a digest in one step, and sends it in another. Its three searches have 1.1, 2.9 and 1.8 million states, for 0.4, 0.7 and 0.7, and no error. All 25 planted bugs are found.
+
+**Still looser.** The audit's families that draw `auto` or `tcp` now try TCP without emulation in only about a third to a half of those jobs, and shared memory in the rest.
+Its ledgers on one machine, and the other tests of `tests/jobs` that turn emulation off under a lone launcher, try only shared memory. All that the section above lists as looser remains so.
