@@ -2,7 +2,7 @@
 // ranks that it takes over (recalls.hpp).
 //
 // Invariant: it holds the result of each recorded call that has committed, from since() on, unless
-// that has been taken.
+// that has been taken, or is older than the confirmed checkpoint.
 #pragma once
 
 #include <limits>
@@ -67,6 +67,8 @@ class HeardResults {
   std::shared_ptr<HeardResult> images() const;
   // A checkpoint has been confirmed, whose begin_timestep() was the call `base`.
   void drop_before(Sequence base);
+  // Likewise, if no call between that and this position has been recorded.
+  void free_before(CallPosition position);
   // The node may miss a call, or the era has ended.
   void forget();
 
@@ -84,7 +86,6 @@ class HeardResults {
   static constexpr Sequence kNothing = std::numeric_limits<Sequence>::max();
 
   std::size_t bound() const { return std::min(bound_, room()); }
-  void free_before(CallPosition position);
 
   std::size_t bound_;
   Host& host_;

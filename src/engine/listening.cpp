@@ -176,6 +176,8 @@ void Listening::begin_call(AnnouncedCall announced) {
   if (begun_under_ && begun_under_->first != position_of(call)) begun_under_.reset();
   if (!begun_under_) open_.reset();
   if (call.recorded) context_.heard.drop_before(call.recorded->base);
+  // Images follow a save that is confirmed. Their home has no room for the old record beside them.
+  if (!call.deliveries.empty()) context_.heard.free_before(position_of(call));
   if (!open_) {
     call.output = HeardResult::kAddress;
     std::shared_ptr<HeardResult> result =

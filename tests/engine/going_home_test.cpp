@@ -104,6 +104,20 @@ TEST(GoingHome, KeepsTheBitsWhoeverDiesInTheMiddleOfIt) {
   }
 }
 
+TEST(GoingHome, FreesTheOldRecordOnceTheSaveIsConfirmedAndBeforeTheImagesCome) {
+  Job undisturbed;
+  undisturbed.run();
+  Job job;
+  std::vector<bool> has_record;
+  for (const Duration into_save : {kSave / 2, kSave * 3 / 2}) {
+    job.simulation.after(undisturbed.began_move - job.simulation.now() + into_save, [&] {
+      has_record.push_back(job.simulation.status(NodeId{3})->replay.record_bytes > 0);
+    });
+  }
+  job.run();
+  EXPECT_EQ(has_record, std::vector({true, false}));
+}
+
 TEST(GoingHome, GoesOnIfALinkIsCutOnTheWay) {
   Job undisturbed;
   undisturbed.run();
