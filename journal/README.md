@@ -93,6 +93,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [How idle spares listen](decisions/listening.md)
 - [Where a replay's records lie, and what a death costs](decisions/replay-records.md)
 - [Sending images home ahead of a move](decisions/sending-images-home.md)
+- [What deaths and repairs cost when they overlap](decisions/what-repairs-cost.md)
 - [Fewer forced saves, and going home in the slack](decisions/fewer-forced-saves.md)
 - [Replaying batches](decisions/replayed-batches.md)
 - [Messages between ranks](decisions/messages.md)

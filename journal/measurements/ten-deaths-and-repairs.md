@@ -33,4 +33,4 @@ The timesteps, from 0. Deaths struck in 4, 7, 10 and so on to 31, and each node 
     second: 8.2 5.6 5.7 5.7 11.7 6.3 6.0 11.0 14.3 5.9 10.9 6.3 6.0 17.8 6.5 5.9 10.6 13.7 6.0 11.0 6.4 13.0 10.6 6.3 5.9 10.7 13.8 6.1 11.3 13.3 6.1 10.8 12.8 6.1 5.7 5.7 8.1
 
 The three deaths over 10 s are those of timesteps 7 and 16 in the first run, and 13 in the second. Each time, the node that had died before did not seem to have moved home yet, as the timesteps since were short.
-So a death's figure may include that move and its save, and a repair's may include a death. That is a reading of these lists, and was not traced.
+So a death's figure may include that move and its save, and a repair's may include a death. That is a reading of these lists, and was not traced then. [It has been since](../decisions/what-repairs-cost.md).
