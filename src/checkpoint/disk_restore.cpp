@@ -128,7 +128,7 @@ storage::DiskTerms DiskSteps::terms() const {
   }
   return {settings_.named_run,
           homes.size(),
-          storage::layout_of(homes),
+          storage::layout_of(homes, world_.identity().grid.wrap),
           settings_.lost_disks && !is_open(),
           is_live(),
           {},

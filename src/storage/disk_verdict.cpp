@@ -217,19 +217,28 @@ class Judge {
   Stamp newest_;
 };
 
+// A layout is XORed with one of these. One from before 0.4.0 has neither, and fits both.
+constexpr std::uint64_t kMeshMark = 1;
+constexpr std::uint64_t kTorusMark = 2;
+
+bool is_same_layout(std::uint64_t stored, std::uint64_t own) {
+  return stored == own || stored == (own ^ kMeshMark) || stored == (own ^ kTorusMark);
+}
+
 }  // namespace
 
-std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes) {
-  return base::checksum(base::encode(homes));
+std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes, bool wraps) {
+  return base::checksum(base::encode(homes)) ^ (wraps ? kTorusMark : kMeshMark);
 }
 
 std::string misfit(const DiskRecord& record, const DiskTerms& terms) {
   if (!record.checkpoint) return "";
   if (record.ranks == terms.ranks) {
-    if (record.layout == terms.layout || terms.any_grid) return "";
+    if (is_same_layout(record.layout, terms.layout) || terms.any_grid) return "";
     return fmt::format(
-        "the checkpoint on disk is of another grid, with {} ranks in other rows or columns. If the "
-        "state does not depend on those, set `any-grid`. To begin afresh, choose another folder",
+        "the checkpoint on disk is of another grid, with {} ranks in other rows or columns or with "
+        "another `wrap`. If the state does not depend on those, set `any-grid`. To begin afresh, "
+        "choose another folder",
         record.ranks);
   }
   return fmt::format(

@@ -66,8 +66,8 @@ struct DiskVerdict {
   bool may_begin() const { return kind == Kind::afresh || kind == Kind::restore; }
 };
 
-// Each rank's home, as its row and column.
-std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes);
+// Each rank's home, as its row and column, and whether the edges are neighbours.
+std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes, bool wraps);
 // Why a job cannot restore that record's checkpoint, whatever disks it has. Empty if it can.
 std::string misfit(const DiskRecord& record, const DiskTerms& terms);
 

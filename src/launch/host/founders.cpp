@@ -61,8 +61,8 @@ std::string misfit(const storage::DiskRecord& record, const JobSpec& job, bool a
   homes.reserve(ranks.size());
   for (Rank rank = 0; rank < ranks.size(); ++rank)
     homes.emplace_back(ranks.shape().row(ranks.home(rank)), ranks.shape().column(ranks.home(rank)));
-  return storage::misfit(
-      record, {.ranks = homes.size(), .layout = storage::layout_of(homes), .any_grid = any_grid});
+  const std::uint64_t layout = storage::layout_of(homes, ranks.shape().wrap);
+  return storage::misfit(record, {.ranks = homes.size(), .layout = layout, .any_grid = any_grid});
 }
 
 std::vector<storage::SeenDisk> disks_of(const LauncherView& launcher,

@@ -21,6 +21,12 @@ class AStoredCheckpoint(JobTest):
         self.assertIn("another grid, with 4 ranks", self.assertEnds(self.launch("--grid", "1x3", *words), 1))
         self.assertEqual(self.assertEnds(self.launch("--grid", "1x4", *words)).count("passed"), 4)
 
+    def test_of_a_torus_restores_on_a_mesh_only_if_the_program_declares_that_it_may(self) -> None:
+        save(self)
+        words = "--grid", "2x2", "--wrap", "false", "--", *IN_PYTHON, "restore"
+        self.assertIn("another `wrap`", self.assertEnds(self.launch(*words), 1))
+        self.assertEqual(self.assertEnds(self.launch(*words, "any-grid")).count("passed"), 4)
+
     def test_opens_as_arrays_in_python(self) -> None:
         save(self)
         self.assertIn(", 3 May\n", self.assertEnds(self.spawn(GRIDCAST, "checkpoints", "saved")))
