@@ -121,3 +121,9 @@ It then failed in 30 of 160 runs under load. A run now has one more commit than 
 The 61st is now the gather, as the 60th was: the last at which no result has been printed. Aimed there, the test passed 120 of 120. Which call gained the commit is not known.
 
 In another such run, at a load near 100, nine Python ranks of `careless.no_ending_spoils_a_success_in_python` took over their 12 s to start.
+
+## Two failures on a host at a load of about 100
+
+- **`tools/replay-campaign` ran past its 600 s with seed 10**, on `53782fb5` and again after the changes to moves. It has no disks, and a fault every 0.7 s without end. In the second log its ranks printed `state_lost` 552 times,
+  and its program then begins afresh. No result was wrong. I take it that saves were too slow there to come between faults, but it was not run on an idle host.
+- **`careless.no_ending_spoils_a_success_in_python` failed once with NumPy 2**: in one job of 16, two ranks gave up after their 12 s, and the other four had not joined. Other Python tests of that run took four times as long as usual.
