@@ -60,7 +60,7 @@ class Endpoint {
   // the node. Otherwise it has on none, and is to be posted. It waits only for a moment.
   virtual bool holds_meetings() const { return false; }
   virtual bool meet(const Meeting& /*meeting*/) { return false; }
-  // It grows with each of the node's failures and recoveries, before any call can fail for that.
+  // It grows with each failure, recovery and restore, before any call can fail for that.
   virtual std::uint64_t count_upsets() const { return 0; }
   // Null if messages between the node's own ranks go by way of the node too.
   virtual LocalMail* local_mail() { return nullptr; }

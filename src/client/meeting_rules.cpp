@@ -41,7 +41,7 @@ void prepare_meetings(PendingCall& pending, const engine::CollectiveArgs& call,
 
 void allow_meetings(PendingCall& pending) {
   CommStatus& status = *pending.status;
-  status.upsets_passed = pending.upsets;
+  status.upsets_passed = pending.numbered_by().upsets_passed = pending.upsets;
   if (!pending.pattern) return;
   auto& [name, lists] = *pending.pattern;
   if (!status.patterns) status.patterns = std::make_shared<std::map<std::string, std::uint64_t>>();
@@ -49,9 +49,10 @@ void allow_meetings(PendingCall& pending) {
   if (status.patterns->size() <= engine::KnownPatterns::kMost) (*status.patterns)[name] = lists;
 }
 
-bool node_allows_meeting(const CommStatus& status, const engine::CollectiveArgs& call,
-                         std::uint64_t upsets) {
+bool node_allows_meeting(const CommStatus& status, const Outermost* batch,
+                         const engine::CollectiveArgs& call, std::uint64_t upsets) {
   if (status.upsets_passed != upsets) return false;
+  if (batch != nullptr && batch->status->upsets_passed != upsets) return false;
   if (!is_named_exchange(call)) return true;
   if (!status.patterns || status.patterns->size() > engine::KnownPatterns::kMost) return false;
   const auto known = status.patterns->find(call.name);

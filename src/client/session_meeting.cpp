@@ -74,7 +74,8 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, CheckedCall
   const Lock lock(mutex_);
   OpenBatches& batches = numbering_.batches();
   const std::shared_ptr<Outermost> outer = batches.around(status);
-  if (!is_free_to_meet(status) || !node_allows_meeting(status, issue, endpoint_->count_upsets()) ||
+  if (!is_free_to_meet(status) ||
+      !node_allows_meeting(status, outer.get(), issue, endpoint_->count_upsets()) ||
       (outer ? !batches.may_meet(status, *outer, is_end) : is_end)) {
     return nullptr;
   }

@@ -79,6 +79,7 @@ struct CommStatus {
   // After each change since the last success, by its number. A later call may be given it again.
   std::map<Sequence, MemberList> members_after;
   // Endpoint::count_upsets() as of the issue of the last call that has had a result from the node.
+  // Inner calls of its batches count too.
   std::optional<std::uint64_t> upsets_passed;
   // The first few names under which it has taken an exchange, each with a hash of this rank's
   // lists.

@@ -189,7 +189,11 @@ void LocalRanks::observe(const Event& happened) {
     has_moved_ = true;
     for (auto& [slot, rank] : ranks_) rank.send(HasMoved{});
   }
-  if (shared_ && shared_->room && (event == failed || event >= frozen)) ++shared_->room->upsets;
+  if (event == failed || event >= frozen) count_upset();
+}
+
+void LocalRanks::count_upset() {
+  if (shared_ && shared_->room) ++shared_->room->upsets;
 }
 
 bool LocalRanks::is_silent(Slot slot) const {
@@ -209,6 +213,8 @@ std::optional<Time> LocalRanks::operation_began(Slot slot,
 }
 
 void LocalRanks::notify(Slot slot, engine::Notice&& notice) {
+  // A restore that the program makes of its own accord follows no failure.
+  if (std::holds_alternative<engine::NamesRestored>(notice)) count_upset();
   if (slot == 0 && has_first_rank_) return first_ranks_operations_.notify(std::move(notice));
   const auto rank = ranks_.find(slot);
   if (rank == ranks_.end()) return;

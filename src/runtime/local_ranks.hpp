@@ -130,6 +130,7 @@ class LocalRanks final : public ThreadedMemory {
   void read_socket(engine::Slot slot);
   void look_after(engine::Slot slot);
   void note_silence(engine::Slot slot);
+  void count_upset();  // See client/meeting_rules.hpp.
   void take_result(engine::Slot slot, const OperationResult& result);
   [[noreturn]] void lose_node(const std::string& why) const;
   [[noreturn]] void lose_rank(engine::Slot slot) const;

@@ -1,11 +1,16 @@
 // usage: meetings MODE, on nodes of four ranks. It ends with 0 if all was as it should be.
 //
-//   kinds     Every short call of one node's ranks: alone, in a batch, and inside the world's
-//   batch. mistakes  Such calls that differ fail as they do in the node. death     With
-//   checkpoints: once a rank has died, the other nodes' short calls fail too.
+// - kinds: every short call of one node's ranks, alone, in a batch, and inside the world's batch.
+// - mistakes: such calls that differ fail as they do in the node.
+// - late: they fail in a batch that had failed before they came to it.
+// - restore: with checkpoints, they fail on a communicator that a restore has closed.
+// - death: with checkpoints, once a rank has died, the other nodes' short calls fail too.
+#include <fcntl.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <gridcast/gridcast.hpp>
@@ -35,11 +40,41 @@ void insist(bool is_right, std::string_view what) {
 
 bool exists(const char* file) { return ::access(file, F_OK) == 0; }
 
-// It ends at a round time, so that a node's ranks are likely to come to their next call together.
-void wait_for(const char* file) {
-  while (!exists(file)) ::usleep(1000);
-  const auto tenths = [] { return std::chrono::steady_clock::now().time_since_epoch() / 100ms; };
-  for (const auto from = tenths(); tenths() == from;) ::sched_yield();
+void wait_for(const std::string& file) {
+  while (!exists(file.c_str())) ::usleep(1000);
+}
+
+// A node's ranks leave this together, without the library, so nothing but a rule keeps them from
+// meeting in their next call. After the first round, all are awake.
+void line_up(const Communicator& world) {
+  static auto* const arrivals = [&] {
+    const std::string name = "line" + std::to_string(world.rank() / kRanks);
+    const int file = ::open(name.c_str(), O_RDWR | O_CREAT, 0600);
+    insist(::ftruncate(file, sizeof(int)) == 0, "a file to line up in");
+    return static_cast<int*>(
+        ::mmap(nullptr, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+  }();
+  const std::atomic_ref count(*arrivals);
+  for (int round = 0; round < 3; ++round) {
+    for (const int all = (count++ / kRanks + 1) * kRanks; count < all;) ::sched_yield();
+  }
+}
+
+Outcome sum_on(Communicator& node) {
+  std::array total{1};
+  Outcome outcome = node.allreduce(total, total, Op::sum);
+  insist(!outcome || total[0] == kRanks, "a sum");
+  return outcome;
+}
+
+// Ranks that have often missed each other seldom try again, until they have met.
+void sum_until_met(const Communicator& world, Communicator& node) {
+  for (int call = 0; call < 100; ++call) {
+    line_up(world);
+    const Outcome outcome = sum_on(node);
+    insist(bool(outcome), outcome.message());
+    if (outcome.algorithm() == "shared-memory") return;
+  }
 }
 
 // Their sizes differ so much that nearly any other order of adding gives other bits.
@@ -183,17 +218,59 @@ void mistakes(Communicator& world, Communicator& node) {
     insist((is_odd ? dropped.abandon() : dropped.end()).error() == Error::refused, "an end");
   }
   // The first node has taken part in the recovery that fails the batch, though its ranks have not.
-  insist(sum(1) && world.barrier(), "a barrier");
+  insist(bool(world.barrier()), "a barrier");
+  sum_until_met(world, node);
   const Outcome failed = world.batch([&] {
     if (world.rank() >= kRanks) {
       differ_in_call_three();
       return std::ofstream("failed").close();
     }
     wait_for("failed");
+    line_up(world);
     insist(sum(1).error() == Error::mismatch, "a call in a batch that has failed");
   });
   insist(failed.message().find("call 3 on world/node") != std::string::npos, failed.message());
   insist(bool(world.barrier()), "a later barrier");
+}
+
+void late(Communicator& world, Communicator& node) {
+  for (int round = 0; round < 5; ++round) {
+    const std::string failed = "failed" + std::to_string(round);
+    const bool is_late = world.rank() < kRanks;
+    if (is_late) {
+      wait_for(failed);
+      insist(bool(sum_on(node)), "a sum before the batch");
+    }
+    const Outcome batch = world.batch([&] {
+      line_up(world);
+      const Outcome outcome = is_late || node.rank() > 0 ? sum_on(node) : node.barrier();
+      insist(outcome.error() == Error::mismatch, "a call in a batch that has failed");
+      if (!is_late) std::ofstream(failed).close();
+    });
+    insist(batch.error() == Error::mismatch && world.barrier(), "the batch");
+  }
+}
+
+void restore(Communicator& world) {
+  int step = 0;
+  const gridcast::RankState state{{"step", step}};
+  const auto split = [&](int order) {
+    return world.split("node", world.rank() / kRanks, order * world.rank()).communicator.value();
+  };
+  insist(world.restore(state).error() == Error::no_checkpoint && world.start_over(state),
+         "a start");
+  for (int round = 0; round < 4; ++round) {
+    Communicator older = split(1);
+    insist(bool(world.save(state)), "a save");
+    Communicator newer = split(-1);
+    insist(sum_on(older) && sum_on(newer) && world.restore(state), "a restore");
+    for (Communicator* const closed : {&older, &newer}) {
+      line_up(world);
+      const Outcome outcome = sum_on(*closed);
+      insist(outcome.error() == Error::refused, outcome.message());
+    }
+  }
+  insist(bool(world.finish()), "the end");
 }
 
 void death(Communicator& world) {
@@ -203,22 +280,18 @@ void death(Communicator& world) {
   const auto work = [&] {
     const bool is_first_time = !exists("came");
     Communicator node = world.split("node", world.rank() / kRanks).communicator.value();
-    const auto sum = [&] {
-      std::array total{1};
-      Outcome outcome = node.allreduce(total, total, Op::sum);
-      insist(!outcome || total[0] == kRanks, "a sum");
-      return outcome;
-    };
-    for (int call = 0; call < 500; ++call) insist(bool(sum()), "a sum with no death");
+    for (int call = 0; call < 500; ++call) insist(bool(sum_on(node)), "a sum with no death");
+    sum_until_met(world, node);
     if (!is_first_time) return world.barrier();
     std::ofstream("rank" + std::to_string(world.rank())).close();
     if (world.rank() == kRanks) {
-      for (int rank = 0; rank < world.size(); ++rank)
-        wait_for(("rank" + std::to_string(rank)).c_str());
+      for (int rank = 0; rank < world.size(); ++rank) wait_for("rank" + std::to_string(rank));
       std::raise(SIGKILL);
     }
+    while (world.rank() >= kRanks) ::pause();  // They may outlive their leader for a moment.
     wait_for("came");
-    Outcome outcome = sum();
+    line_up(world);
+    Outcome outcome = sum_on(node);
     insist(outcome.error() == Error::restore_needed, "a sum after the death");
     return outcome;
   };
@@ -233,7 +306,9 @@ int main(int /*count*/, char** arguments) {
   const std::string mode = arguments[1];
   Communicator world = gridcast::join();
   if (mode == "death") return death(world), 0;
+  if (mode == "restore") return restore(world), 0;
   Communicator node =
       world.split("node", world.rank() / kRanks, -world.rank()).communicator.value();
+  if (mode == "late") return late(world, node), 0;
   mode == "kinds" ? kinds(world, node) : mistakes(world, node);
 }

@@ -18,6 +18,12 @@ class Meetings(JobTest):
     def test_calls_that_differ_fail_as_they_do_in_the_node(self) -> None:
         self.play("mistakes", "1x2")
 
+    def test_calls_fail_in_a_batch_that_had_failed_before_their_ranks_began_it(self) -> None:
+        self.play("late", "1x2")
+
+    def test_calls_fail_on_a_communicator_that_a_restore_has_closed(self) -> None:
+        self.play("restore", "1x2", "--checkpoints", "memory")
+
     def test_no_node_runs_ahead_of_a_rank_that_has_lost_its_state(self) -> None:
         self.play("death", "1x3", "--spares", "1", "--checkpoints", "memory")
 
