@@ -17,6 +17,11 @@ bool is_named_exchange(const engine::CollectiveArgs& call) {
   return call.collective == Collective::exchange && !call.name.empty();
 }
 
+// The node keeps the names of inner calls apart, by the communicator of their batch.
+std::string key_of(const engine::CollectiveArgs& call, const CommStatus& numbered_by) {
+  return std::to_string(static_cast<std::uint64_t>(numbered_by.identity->id)) + ' ' + call.name;
+}
+
 }  // namespace
 
 bool is_of_one_node(const CommIdentity& communicator) {
@@ -36,7 +41,7 @@ void prepare_meetings(PendingCall& pending, const engine::CollectiveArgs& call,
                       std::uint64_t upsets) {
   pending.upsets = upsets;
   if (is_named_exchange(call) && is_of_one_node(*pending.status->identity))
-    pending.pattern = {call.name, hash_of_lists(call)};
+    pending.pattern = {key_of(call, pending.numbered_by()), hash_of_lists(call)};
 }
 
 void allow_meetings(PendingCall& pending) {
@@ -51,11 +56,11 @@ void allow_meetings(PendingCall& pending) {
 
 bool node_allows_meeting(const CommStatus& status, const Outermost* batch,
                          const engine::CollectiveArgs& call, std::uint64_t upsets) {
-  if (status.upsets_passed != upsets) return false;
-  if (batch != nullptr && batch->status->upsets_passed != upsets) return false;
+  const CommStatus& numbered_by = batch != nullptr ? *batch->status : status;
+  if (status.upsets_passed != upsets || numbered_by.upsets_passed != upsets) return false;
   if (!is_named_exchange(call)) return true;
   if (!status.patterns || status.patterns->size() > engine::KnownPatterns::kMost) return false;
-  const auto known = status.patterns->find(call.name);
+  const auto known = status.patterns->find(key_of(call, numbered_by));
   return known != status.patterns->end() && known->second == hash_of_lists(call);
 }
 

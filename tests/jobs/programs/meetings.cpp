@@ -208,6 +208,10 @@ void mistakes(Communicator& world, Communicator& node) {
            "ring");
     insist(trade(ring("ring", node.rank(), 6)).error() == Error::refused, "a name's other use");
 
+    insist(world.batch([&] { (void)trade(ring("ring", node.rank(), 6)); }) && sum(1), "a batch");
+    line_up(world);
+    insist(trade(ring("ring", node.rank(), 6)).error() == Error::refused, "that use after a batch");
+
     gridcast::Pattern swapped = ring("", node.rank(), 5);
     if (is_odd) std::swap(swapped.receives[0], swapped.receives[1]);
     insist(sum(1) && trade(swapped).error() == Error::mismatch, "messages in another order");
