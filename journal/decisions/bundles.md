@@ -55,6 +55,35 @@ a port makes up for a late wake-up by two packets, and coded ones last half as l
 
 A sum now lets go of its operand's coded bytes, which had held a link's room until the sum was credited. That was not measured alone.
 
+## Every aim, on an idle Zen 3
+
+At `531976bc`, in three rounds. Each cell has a run's timesteps, the first included. The three kinds of ocean each ran once with `off`, in turn: 1.06 to 1.11, with the same digests.
+No run had a wrong result, and no run of `gridcast bench` a second map. In runs marked * the host stole over 5% of some timestep.
+
+| case | first round | second | third | aim |
+| --- | --- | --- | --- | --- |
+| Global ocean | 0.72, 0.71, 0.71 | 0.67, 0.69, 0.65 | 0.75, 0.65, 0.67 | 0.58: **missed** |
+| Its CPU seconds | 86 to 88 | 71 to 79 | 76 to 93 | |
+| With `own_part` | 0.64, 0.67 | 0.69, 0.67 | 0.70, 0.67 | 0.50: **missed** |
+| Open sea | 1.02, 0.99 | 0.97, 0.97 | 1.01, 1.00* | 0.90: **missed** |
+| Random bytes, with a sum of integers: `off` | 1.09, 1.16* | 1.07, 1.06 | 1.15, 1.09* | |
+| `auto` | 1.09, 1.07 | 1.07, 1.07 | 1.11, 1.08* | Within 1%: so in the one quiet round |
+| A save of open sea, 128 MB a node, in seconds: `off` | 1.49, 1.55 | 1.51, 1.56 | 1.59, 1.61 | |
+| `auto`, with 96 to 99% sent | 1.59, 1.59 | 1.61, 1.67 | 1.56, 1.72 | 0.9: **missed, and a loss** of 2 to 7% |
+| 8x8 kernel links of 100 Mbit/s, in seconds | 2.97, 2.21, 2.83 | 3.13, 2.22, 3.72 | 2.83, 2.21, 2.66 | |
+| Tuned Open MPI | 4.95 to 4.99 | 4.93 to 5.03 | 4.95 to 5.02 | 0.55: **0.57** by the medians, 0.45 at best |
+| 2x2 at 10 Gbit/s, medians: `off`; `auto` | 1.032; 1.038 | 1.055; 1.030 | 1.055; 1.063 | Within 2% |
+| At 25 Gbit/s | 1.67; 1.75 | 1.63; 1.82 | 1.84; 1.76 | Nothing is coded, and runs differ by more than 2% |
+| Loopback TCP | 0.018; 0.017 | 0.021; 0.020 | 0.019; 0.019 | Likewise |
+
+**With enough CPU the first two aims are met, and the third all but.** On 16x16, which has eight nodes a core, one run each took 0.504 and 0.499, 0.432 and 0.429 with `own_part`, and 0.903 and 0.904 on open sea.
+Simulated at full size they are 0.480, 0.392 and 0.889, as before.
+
+- The save's links need 1.02 s, so on 1,024 processes the cores set its time even raw. Nodes then stop coding, but only after they have tried. I did not profile the loss, or time the earlier build there.
+  On 4x4, on a crowded machine, the same save took 0.89 s against 1.03.
+- On kernel links a job's first 4 MB go raw, which explains its first timestep. I do not know why each third one was slow. In two of the three, the sum was not.
+- On a machine with a load of about 100, one job on loopback TCP took its links for slow, and coded a part of its bytes.
+
 ## Tried, and not kept
 
 Each was a constant or a few lines behind a variable, and is not in the history.
