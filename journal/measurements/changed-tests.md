@@ -300,7 +300,7 @@ These needed no change, since earlier commits had put them back:
 
 **Runs.** 5,000 schedules of replays pass, and so do 100,000 of the launchers. Of 10,000 with `--prepare`, seed 1000521 fails, as on `53782fb5`: a latecomer that is displaced while it records the finish waits, which is a known issue.
 
-## Verdicts on the changes from `373ec845` to `928282c0`
+## Verdicts on the changes from `373ec845` to `9facad7b`
 
 An independent check, by a model that wrote none of these changes, read their diffs. It also read those since `039f753c` that no verdict had named.
 By the tests' names, three went after `53782fb5`, and each has a successor. No test that passed has gained a mark of a known issue.
@@ -325,13 +325,14 @@ By the tests' names, three went after `53782fb5`, and each has a successor. No t
 | --- | --- |
 | One machine's links are shared memory without emulation too (`67e4fff2`) | **Looser, with no change to a test.** Each job under a lone launcher that named no transport stopped trying TCP, which is what real machines use. `tools/process-campaign` kept it for three of its eight such jobs. |
 | `replay.pml`: a digest is made as the input moves | **Looser.** One step gave it to its rank and its keeper, so no state had it on the way between them. It still found its planted bugs. |
-| Twelve marks that became "limit" | As strict as tests: each is still expected to fail. Each is on its topic's page, the hang of two custom operations too. **The README's count of issues fell by them, and by programs' errors and compilers' bugs, with nothing fixed.** |
+| Twelve marks that became "limit" | As strict as tests: each is still expected to fail. Each is on its topic's page, the hang of two custom operations too. **The README's count fell from 52 to 28 with nothing fixed**: by these, eight errors of programs and four bugs of compilers. |
 | `meetings_test.cpp` | As strict. The closed room went with its flag, and `meetings.pml` and a job's test have its successor. The new test of pieces passes if no meeting ever holds. |
 | `meetings.pml` | Stricter. Only its runs of two calls have a node that fails them. |
 | The job `meetings`, rewritten on its first day (`3bdbe251`) | Stricter in that the very next call must fail. Looser in that its ranks now wait while the fault strikes, and are in no meeting. |
+| The same job, after its independent check (`b2da4b93`, `776e73ac`) | Stricter. Ranks line up before a call that must fail, so that they could meet in it, and three cases are new. The dead node's other ranks no longer make a last call, which was never theirs to make. |
 | The slow port with no bandwidth given (`08a7369d`) | Looser than its first form of the same day: two timesteps to name the port, for one. `53782fb5` had no such case. |
 | `draw_setup`: odd seeds bundle their coded packets | As strict. With data that shrinks, those seeds now play other packets than before. |
-| Side streams, link threads, the provider's scenes, the coder's fuzzer, the audit's crowded jobs, the documents' tests, `check-packages` | Stricter: only cases were added. |
+| Side streams, link threads, the provider's scenes, the coder's fuzzer, the audit's crowded jobs, the documents' tests, `check-packages`, `going_home_test`, `other_grids_test` | Stricter: only cases were added. |
 | The lists of exports; two planted bugs that follow the code; the tests' new folders | As strict. |
 | `d54f0329`: two tests are `@unsanitized` | As strict. They cannot run in that build, and still run in the usual one. |
 | `9c771d6f`: a Fortran rank asks for its mark | As strict. It still dies once, at the same call. |
