@@ -104,3 +104,17 @@ None did, three or four at a time on the loaded machine, and by reading none dep
 | The three stops under systemd | 3 |
 
 The others run in the simulator or need no clock. The tests themselves were not run under the sanitizers here.
+
+## Again, after the last fixes
+
+One more change came to this path: a spare frees its old record before a mover's images come (`a1aac99e`). It holds. Only `entrust` delivers images, and only after a `begin_timestep()` has confirmed a save.
+
+These ran on `b2da4b93`. The only later change to the code was to the rules of meetings, in which no recorded call takes part.
+
+| trial | outcome |
+| --- | --- |
+| The sweeps of the retirement and of the move home | The same counts as above |
+| 28 new jobs whose newcomer differs | All went back. |
+| 50 new jobs with timed deaths | 46 were replayed, and 4 ended before their timers. |
+| 300 new jobs with spoilt packets | No complaint in 298. Two again lost a node before they had formed. |
+| 300 schedules of the family `replays`, from 1,900,000 | No failure |
