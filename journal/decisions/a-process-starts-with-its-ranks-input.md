@@ -40,3 +40,8 @@ A replaced binary is no trouble, since the launcher holds the old one open. Only
 
 A throwaway build also gave a second process to every newcomer's first rank, and ran the tests of replay, spares, moves, messages and stops. Of 165 that ended in the time allowed, 9 failed.
 Seven seem to have tripped over a warning about that build's own variable, as when it came before `status --json`, and were not run again on it. In one the script holds back every second start, and in one the spare can write no note, and so waits. None had a wrong result.
+
+## A second look at the edited script
+
+The first process still has the old sources, so Python's start-up hook could serve them to the second. It was not built. The launcher's digest of the command's scripts, the process's of its own script and the modules' would all have to
+be told to pass over the file, and those are what keep two versions out of one sum. It would mend Python alone, and not a shell script or a program that one starts. A restarted node is refused for the same edit.

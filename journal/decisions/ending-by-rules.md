@@ -49,3 +49,9 @@ the last two timesteps, and now strike to the very end.
 
 Of about 480 further schedules, one failed: seed 254 with stand-ins. A spare was paused for 9 s just as it was given two ranks. It woke after the job had finished, emptied their results as every process of the test did, and only then got `evicted`.
 No library can keep such a process from its files, so that is a limit in the manual, and the test's paused processes no longer empty theirs.
+
+## What the rules did to the size of `src/`
+
+The fourteen commits that replaced guesses with rules added 3,394 lines of C++, Python and Fortran there, and removed 3,950. The study had expected three removed for each one added.
+They are `10af0697`, `2f2df4bc`, `e95b2d9b`, `bc8cc766`, `2cf85b46`, `5e7aeb38`, `415f68f2`, `20d85188`, `e1ead211`, `a732b343`, `9fec550c`, `2bf0f908`, `d398d2bc` and `746c7eab`.
+Later fixes of those rules are not counted, and may well have added as much again as the 556 that went. With replay, coding, messages and the rest, its C++ grew from 107,574 lines to 131,230.
