@@ -64,6 +64,8 @@ The late death cannot go back within 30 s at this pace: three timesteps of 7.4 s
 
 SECOND
 
+Neither job reached its third death. **Does `104bac84` keep all its bits through three, and what do they cost on a less starved set?** A third set of 32 is to show that, once.
+
 ## Full size on nine machines
 
 Four had 8 cores, and five had 4. This is `53782fb5`. **They failed `gridcast check`**: seven lost 13 to 26% of their CPU, and links carried 0.8 to 2.4 Gbit/s.
