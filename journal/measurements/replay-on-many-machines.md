@@ -12,7 +12,7 @@ They were written down before any machine was started.
 3. **Does an unchanged MPI model outlive a destroyed machine?** MITgcm needs three of those machines, one of them spare, and a folder that they share.
 
 All machines were virtual, with AMD EPYC cores, and their traffic went through tunnels on their own cores, with round trips of 2 ms or more. Their speeds vary between runs, and from one to another.
-Each job ran once, and none is left out. None had a wrong result, a split outcome or a conflict. Times are in seconds.
+Each job ran once. None had a wrong result or a split outcome, nor a conflict where links were emulated. All this used 216 core-hours. Times are in seconds.
 
 ## The target on 32 machines
 
@@ -62,13 +62,30 @@ The late death cannot go back within 30 s at this pace: three timesteps of 7.4 s
 
 **Do the shorter tally, the digests that follow their calls and the new timer of saves bring the clock or the deaths nearer?** `104bac84` and `53782fb5` take turns on another 32 machines.
 
-SECOND
+That set was far more starved, and my time limit ended both jobs, after 8 and 10 timesteps. In each, the first death's timestep had three maps, and in the first job 19 links between two machines were cut. No node was evicted.
 
-Neither job reached its third death. **Does `104bac84` keep all its bits through three, and what do they cost on a less starved set?** A third set of 32 is to show that, once.
+Neither job reached its third death. **Does `104bac84` keep all its bits through three, and what do they cost on a less starved set?** A third set of 32 was to show that, once, and `53782fb5` followed it there.
+
+| set | commit | timesteps: least, median, most | deaths lost | the same, from that median | saves | digests alike | stolen: median machine, worst |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Second | `104bac84` | 12.8, 14.9, 15.8 | **41.5, 27.4** | 39.5, 25.5 | | 32 of 32 | 19%, 59% |
+| Second | `53782fb5` | 11.3, 11.9, 14.8 | **24.1, 37.8** | 24.1, 20.1 without its save | 17.7 | 40 of 40 | 18%, 59% |
+| Third | `104bac84` | 6.90, 7.92, 9.72 | 5.9, 7.0, 6.0 | 7.0, 8.2, 7.1 | 7.4, 5.1 | 64 of 64 | 5%, 28% |
+| Third | `53782fb5` | 7.21, 7.98, 8.87 | 9.0, **10.8, 11.1** | 8.4, 10.2, 10.5 | 7.0, 10.9 | 64 of 64 | 5%, 21% |
+
+    14 36 19 19 41 41 12 19  1  9 22 19 11 26 17 59 37 15  1 13 51 17  8  9 21 36 38 17  6 38  1 55
+    15 50  8 12 34 22 14 20  4 20 19 14 30 17 20 56 37 11  0  8 37  9  2  7 22 26 45 15  3 20  0 59
+    10  3 28  8  3  1  6  9  4 18  7 11  3  8  3  7  3  6  1  4  3  2  4  1  5  2  3 14 21  2  6 10
+    17  4 17 16  2  2  5 21 16  5  6  6  2  2  3  5  2  1  4 12  2  5 17  1  2 16  3 12 16  7 11 12
+
+On the third set a death cost about 2 s less than before, and the gather took 0.41 s for 0.62. The newer job's first timesteps were its slowest, so its reported losses are about 1 s too low.
+**The clock is no nearer**: the jobs ended 72 and 80 s behind. On the second set the newer code was the slower, and one pair of runs cannot tell that from noise. Going back was not run again.
 
 ## Full size on nine machines
 
 Four had 8 cores, and five had 4. This is `53782fb5`. **They failed `gridcast check`**: seven lost 13 to 26% of their CPU, and links carried 0.8 to 2.4 Gbit/s.
+Emulated jobs were so slow that I tried two timesteps of the main job in three ways. They took 6.8 and 6.0 s emulated, 4.7 and 4.1 with `--emulate false`, and 7.2 and 8.0 with `--latency 2ms`.
+So the later jobs ran without emulation, and were often as slow.
 
 ### A node's death
 
