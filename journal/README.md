@@ -205,6 +205,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [The figures that the manual quoted at `82ee616`](measurements/figures-up-to-82ee616.md)
 - [The figures that the manual quoted at `9997268f`](measurements/figures-up-to-9997268f.md)
 - [The figures of one commit, `934770fa`](measurements/figures-of-934770fa.md)
+- [The final code against older versions](measurements/the-final-code-against-older-versions.md)
 - [Following the manual once more](measurements/following-the-manual.md)
 - [Limits that have no expected failure](measurements/limits-without-a-test.md)
 - [The audit's excuses](measurements/the-audits-excuses.md)
