@@ -110,3 +110,12 @@ before. It took a flush to cover the highest timestep ever saved, and not the ne
 | The same, for the remaining `wiring` jobs and `piece-struck-*` | `daa16ec8` | No breach in 6 jobs with 102 faults, or in the 2 pieces. |
 | `tools/bad-weeks --first 7800 --count 2` | `daa16ec8` | Both passed, and waited at most 15.5 s. A first try failed, since the build lacked the test's own `libsync_hangs.so`. |
 | `tools/bad-weeks --first 7810 --count 1` | `9facad7b` | It passed, and waited at most 15.1 s. |
+
+## The main job on 1,024 processes
+
+These two were run afterwards, once each, on `21fb5329` and 32 otherwise idle cores. They are no independent check: the benchmark judges its own results.
+
+| command | median; slowest, over the bound | wrong results, split outcomes and conflicts |
+| --- | --- | --- |
+| `make run` | 1.072; 1.107 | None |
+| `gridcast bench workloads/faults.toml --scale 10`, with a pause of 2 s, a death, a cut and a restart | 1.119; 1.506 | None. It missed 2 windows of 10, and was at most 1.13 s behind. |
