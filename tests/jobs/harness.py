@@ -27,6 +27,21 @@ class CannotRun(Exception):
     """The case could not be set up, so it says nothing about the promise."""
 
 
+class Shown(AssertionError):
+    """An open bug has shown its own symptom."""
+
+
+@contextlib.contextmanager
+def symptom(pattern: str = ""):
+    """Stands round the one assertion that an open bug makes fail, with a message that matches `pattern`."""
+    try:
+        yield
+    except AssertionError as failure:
+        if not re.search(pattern, str(failure)):
+            raise
+        raise Shown(str(failure)) from failure
+
+
 def known_issue(heading, *, trigger, effect, way_round):
     """Makes the mark for the tests of a bug that is still open. They are expected to fail.
 
