@@ -22,11 +22,13 @@ WITHOUT_A_DISK = () if RELEASE == "b901ad5f" else ("--lost-disks",)
 STOPPED = 143
 
 
-class AStoredOcean(JobTest):
+class StoredOceanTest(JobTest):
     """Each row of the grid is a machine."""
 
+    stored = STORED
+
     def take(self, name: str, hosts: int, *flags: object, standbys: int = 0, lost: str = "none") -> None:
-        shutil.copytree(STORED / name, self.folder, dirs_exist_ok=True, ignore=shutil.ignore_patterns(lost))
+        shutil.copytree(self.stored / name, self.folder, dirs_exist_ok=True, ignore=shutil.ignore_patterns(lost))
         (self.folder / "ocean_model").symlink_to(self.built("examples/ocean_model"))
         self.hosts = hosts
         self.disks = ["disk" if name == "shared" else f"disk-{at}" for at in range(hosts + standbys)]
@@ -58,6 +60,8 @@ class AStoredOcean(JobTest):
         self.assert_goes_on(step, "resume", *flags)
         self.assert_starts_nothing(0, "run sea has finished")
 
+
+class AStoredOcean(StoredOceanTest):
     def test_without_a_name_goes_on_after_a_power_cut(self) -> None:
         self.take("unnamed", 3)
         self.assert_goes_on(CONFIRMED["unnamed"], "run", "--checkpoints", "disk")
