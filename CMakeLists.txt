@@ -25,6 +25,7 @@ include(cmake/Libraries.cmake)
 include(cmake/PrecompiledHeaders.cmake)
 include(cmake/Layers.cmake)
 include(cmake/PcFiles.cmake)
+include(cmake/RunPaths.cmake)
 
 # Lowest first: a folder may use only those before it.
 foreach(folder base coding os grid plan verifier fabric membership engine storage client checkpoint observe

@@ -12,6 +12,9 @@ endif()
 if(pmix_FOUND)
   add_executable(gridcast-pmix mpi/pmix/main.cpp)
   target_link_libraries(gridcast-pmix PRIVATE gridcast_launch PkgConfig::pmix)
+  # It searches where its libraries were found, with no padding. See cmake/RunPaths.cmake.
+  set_target_properties(gridcast-pmix PROPERTIES BUILD_WITH_INSTALL_RPATH ON
+                        INSTALL_RPATH_USE_LINK_PATH ON)
   install(TARGETS gridcast-pmix DESTINATION ${CMAKE_INSTALL_LIBDIR}/gridcast)
 else()
   message(STATUS "Skipping --mpi openmpi: pkg-config does not know pmix")

@@ -15,6 +15,7 @@ gridcast_precompiled(standard gridcast-fi)
 target_link_options(gridcast-fi PRIVATE LINKER:-z,nodelete
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(gridcast-fi PROPERTIES
-  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libfabric INSTALL_RPATH $ORIGIN/../..
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libfabric
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 install(TARGETS gridcast-fi LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR}/gridcast/libfabric)
+gridcast_run_path(gridcast-fi ${CMAKE_INSTALL_LIBDIR}/gridcast/libfabric $ORIGIN/../..)

@@ -19,9 +19,9 @@ function(gridcast_drop_in host package)
   gridcast_precompiled(standard gridcast_${host})
   # With a RUNPATH, the search for the host would pass over the program's RPATH, such as conda's.
   target_link_options(gridcast_${host} PRIVATE LINKER:--version-script=${exports},--disable-new-dtags)
-  set_target_properties(gridcast_${host} PROPERTIES
-    EXPORT_NAME ${host} LINK_DEPENDS ${exports} INSTALL_RPATH $ORIGIN)
+  set_target_properties(gridcast_${host} PROPERTIES EXPORT_NAME ${host} LINK_DEPENDS ${exports})
   install(TARGETS gridcast_${host} EXPORT gridcast)
+  gridcast_run_path(gridcast_${host} ${CMAKE_INSTALL_LIBDIR} $ORIGIN)
 endfunction()
 
 gridcast_drop_in(openmpi ompi-c)

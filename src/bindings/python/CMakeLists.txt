@@ -24,9 +24,9 @@ endforeach()
 
 set(GRIDCAST_PYTHON_DIR lib/python3/dist-packages CACHE STRING "Where the Python package goes")
 file(RELATIVE_PATH libraries /${GRIDCAST_PYTHON_DIR}/gridcast /${CMAKE_INSTALL_LIBDIR})
-set_target_properties(gridcast_python PROPERTIES
-  OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package}
-  INSTALL_RPATH "$ORIGIN;$ORIGIN/${libraries}")  # A wheel has the library in the package.
+set_target_properties(gridcast_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 install(TARGETS gridcast_python DESTINATION ${GRIDCAST_PYTHON_DIR}/gridcast)
+# A wheel has the library in the package.
+gridcast_run_path(gridcast_python ${GRIDCAST_PYTHON_DIR}/gridcast $ORIGIN:$ORIGIN/${libraries})
 install(DIRECTORY gridcast DESTINATION ${GRIDCAST_PYTHON_DIR} FILES_MATCHING PATTERN *.py)
 install(DIRECTORY start-up/ DESTINATION ${GRIDCAST_PYTHON_DIR} PATTERN __pycache__ EXCLUDE)
