@@ -1,8 +1,10 @@
 // `gridcast-pmix`: the PMIx server of one launcher's ranks. See ../pmix_lines.hpp.
 #include <pmix.h>
 #include <pmix_server.h>
+#include <sys/socket.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <deque>
 #include <iostream>
@@ -10,6 +12,7 @@
 #include <thread>
 
 #include "base/printable.hpp"
+#include "launch/mpi/pmix/caller.hpp"
 #include "launch/mpi/pmix_lines.hpp"
 #include "launch/mpi/rank_notes.hpp"
 #include "os/write_all.hpp"
@@ -21,6 +24,7 @@ namespace {
 PmixJob job;
 std::mutex fences_mutex;
 std::deque<std::pair<pmix_modex_cbfunc_t, void*>> open_fences;
+std::atomic<bool> checks_callers = false;  // libpmix has been seen to use our accept().
 
 bootstrap::Mailbox launcher() { return bootstrap::Mailbox(job.folder); }
 Rank rank_of(const pmix_proc_t* process) { return static_cast<Rank>(process->rank); }
@@ -33,6 +37,21 @@ void check(pmix_status_t status, const char* step) {
 template <class Message>
 void send(const Message& message) {
   std::ignore = os::write_all(STDIN_FILENO, base::to_printable(message) + '\n');
+}
+
+bool is_from_this_user(int connection) try {
+  checks_callers = true;
+  const std::optional<uid_t> user = user_who_calls(connection);
+  if (user == ::geteuid()) return true;
+  static std::once_flag said;  // A stranger must not fill the job's log.
+  std::call_once(said, [&] {
+    fmt::print(stderr, "refused a caller {}\n",
+               user ? fmt::format("of user {}", *user) : "whose user the kernel does not tell");
+  });
+  return false;
+} catch (const std::system_error& error) {
+  fmt::print(stderr, "cannot {}\n", error.what());
+  return false;
 }
 
 pmix_status_t enter_fence(const pmix_proc_t* members, std::size_t count,
@@ -73,6 +92,10 @@ pmix_server_module_t callbacks() {
   module.fence_nb = enter_fence;
   module.log = print;
   module.client_connected = [](const pmix_proc_t* process, void*, pmix_op_cbfunc_t, void*) {
+    if (!checks_callers) {
+      launcher().order_stop({2, "this libpmix takes calls in a way that cannot be checked"});
+      return PMIX_ERR_NOT_SUPPORTED;
+    }
     note_mpi_stage(launcher(), rank_of(process), MpiStage::initialized);
     return PMIX_OPERATION_SUCCEEDED;
   };
@@ -172,6 +195,18 @@ void serve() {
 
 }  // namespace
 }  // namespace gridcast::launch
+
+// libpmix listens on loopback, and has no hook for a new connection. So this stands in for the C
+// library's. After any error but EAGAIN, some release of libpmix stops listening.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" [[gnu::visibility("default")]] int accept(int listener, sockaddr* from,
+                                                     socklen_t* size) {
+  const int connection = ::accept4(listener, from, size, 0);
+  if (connection < 0 || gridcast::launch::is_from_this_user(connection)) return connection;
+  ::close(connection);
+  errno = EAGAIN;
+  return -1;
+}
 
 // It ends at once, since libpmix's thread still runs.
 int main() try {
