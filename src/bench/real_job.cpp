@@ -202,6 +202,7 @@ launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config)
       config::rate_text(workload.placement.bytes_per_second(workload.speed));
   if (!config.is_attempt && config::given_text(job.settings, "checkpoints") != "disk")
     job.settings["checkpoints"] = workload.checkpoints ? "memory" : "none";
+  if (workload.shared_buffers) job.settings["save-shared-results"] = "false";
   if (const double share = config.timeouts.retire_below; share > 0)
     job.settings["retire-below"] = fmt::format("{:.0f}%", 100 * share);
   if (const std::optional<Duration> window = config.timeouts.checkpoint_window)

@@ -182,6 +182,7 @@ class SimulatedJob::Fiber final : public RankEnvironment {
     if (workload_.checkpoints)
       process_.checkpoints.timing = {workload_.window, workload_.checkpoints->every,
                                      workload_.record_bytes};
+    process_.checkpoints.saves_shared_results = false;
     if (!job_.steps_without_bits_.empty())
       process_.checkpoints.record_memory = &job_.pool_.provenance;
     return process_.join();

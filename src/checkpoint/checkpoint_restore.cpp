@@ -264,7 +264,10 @@ StepSequence CheckpointSteps::remake() {
       pending.goes_back_to = std::max(store_.confirmed.save, engine::Moment::kUnknownSave);
       if (store_.confirmed.save == 0 && store_.disk.record)
         pending.stored_names = store_.disk.record->names;
-      if (!session_.serves_newcomers()) image().require_fit(own);
+      if (!session_.serves_newcomers()) {
+        image().require_fit(own);
+        results_to_restore_ = store_.results.open_those_in(own, memory_, session_);
+      }
     }
     receives.resize(ranks_);
     for (const Holding& holding : holdings_) sizes_.push_back(holding.size);
@@ -304,7 +307,10 @@ Outcome CheckpointSteps::end_restore(Outcome remade) {
   store_.timer.note_going_back();
   store_.wish_in_last_save = Wish::stay;
   store_.is_declared_replayable = false;
-  const auto write_state = [this] { image().unpack(store_.confirmed.own.bytes()); };
+  const auto write_state = [this] {
+    image().unpack(
+        store_.results.restore(results_to_restore_, store_.confirmed.own.bytes(), memory_));
+  };
   if (session_.finish_restore(*handle_.status, write_state)) return remade;
   return Access::outcome(client::evicted_outcome(Access::report(remade)));
 }

@@ -213,7 +213,7 @@ Request CheckpointSteps::start_save() {
     if (store_.sizes.empty() || store_.sizes[self_] != image().size()) {
       throw std::invalid_argument(
           "start_save() needs a state of the last checkpoint's size: use save() for the first "
-          "checkpoint, and when the size changes");
+          "checkpoint, and when the size changes, as it does with each shared result");
     }
     pending.parts_messages = true;
     store_.has_saved_by_request = true;

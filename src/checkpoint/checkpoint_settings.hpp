@@ -18,6 +18,7 @@ struct CheckpointSettings {
   Placement racks;  // Each counts as one "machine".
   bool near_partners = false;
   SaveTiming timing;
+  bool saves_shared_results = true;
   ImageMemory* record_memory = &ImageMemory::real();  // It must reach the buffers of calls.
   std::filesystem::path folder;                       // Empty if they are kept only in memory.
   Duration disk_interval{};

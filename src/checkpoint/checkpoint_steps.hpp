@@ -190,6 +190,7 @@ class CheckpointSteps {
   std::optional<DiskSteps> disk_;
   std::shared_ptr<const engine::NewEra> era_;
   std::optional<StateImage> image_;
+  ResultViews results_to_restore_;
   // If either of these is set, `state_` may be gone by now.
   std::optional<Images> packed_;  // It is empty once the draft has it.
   std::exception_ptr why_not_packed_;

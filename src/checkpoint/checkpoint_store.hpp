@@ -11,6 +11,7 @@
 #include "checkpoint/image_memory.hpp"
 #include "checkpoint/partner_choices.hpp"
 #include "checkpoint/replay.hpp"
+#include "checkpoint/saved_results.hpp"
 
 namespace gridcast::checkpoint {
 
@@ -57,6 +58,9 @@ class CheckpointStore final : public client::CheckpointLayer {
 
   void note_map_of_save(GridDamage damage) noexcept override { saved_under_ = std::move(damage); }
   void note_names(base::Bytes names) noexcept override { noted_names_ = std::move(names); }
+  void note_opened(const std::shared_ptr<client::ResultView>& result) override {
+    results.note_opened(result);
+  }
   // Once the step that they were noted for has succeeded.
   void confirm_names() { confirmed.names = std::exchange(noted_names_, {}); }
   Outcome restore_for_newcomers(CommHandle& world) override;
@@ -99,6 +103,7 @@ class CheckpointStore final : public client::CheckpointLayer {
   const CheckpointSettings settings;
   ImageMemory& memory;
   std::function<void()> before_stop;  // It is guarded by the session's lock.
+  SavedResults results;
   DiskWork disk;
   // Of the checkpoint that is being written. See disk_copies.cpp.
   struct Unsent {

@@ -14,13 +14,15 @@ bool fetch_and_write(CommHandle& world, const RankState& state, OutcomeData& rep
   Replay& replay = store.replay;
   const StateImage image(state, store.memory);
   if (!session.serve_replay([&] { return replay.newcomer == Newcomer::has_image; })) return false;
-  image.require_fit(store.confirmed.own.bytes());
+  const std::span<const std::byte> own = store.confirmed.own.bytes();
+  image.require_fit(own);
+  const ResultViews results = store.results.open_those_in(own, store.memory, session);
   std::optional<engine::Moment> moment;
   session.under_lock([&] {
     if (replay.replayer) moment = replay.replayer->front().moment;
   });
   const auto write_state = [&] {
-    image.unpack(store.confirmed.own.bytes());
+    image.unpack(store.results.restore(results, own, store.memory));
     if (replay.replayer) replay.newcomer = Newcomer::has_restored;
   };
   report.sequence = store.confirmed.save - 1;

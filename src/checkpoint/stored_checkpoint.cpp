@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/part_form.hpp"
+#include "checkpoint/state_image.hpp"
 #include "storage/found_checkpoints.hpp"
 #include "storage/part_contents.hpp"
 
@@ -80,6 +81,7 @@ std::size_t StoredCheckpoint::bytes_of(Rank rank, const std::string& part) const
 
 void StoredCheckpoint::read(Rank rank, const RankState& into) const {
   if (!into.refusal.empty()) throw std::invalid_argument(into.refusal);
+  checkpoint::require_distinct_parts(into);
   found_->use_part(rank, [&](const OpenStoredFile& file) {
     base::Bytes body;
     body.reserve(file.body_size());

@@ -3,6 +3,7 @@
 // may use its memory.
 #pragma once
 
+#include "client/library_buffers.hpp"
 #include "client/replay_layer.hpp"
 #include "engine/commands.hpp"
 #include "gridcast/gridcast.hpp"
@@ -18,6 +19,8 @@ class CheckpointLayer {
   virtual void note_map_of_save(engine::GridDamage damage) noexcept = 0;
   // Likewise, and of a restore too. See engine::NamesToStore.
   virtual void note_names(base::Bytes names) noexcept = 0;
+  // Under the session's lock, as the program is given it.
+  virtual void note_opened(const std::shared_ptr<ResultView>& result) = 0;
   // For a rank that has offered to leave, and so has no state. See session_leaving.cpp.
   virtual Outcome restore_for_newcomers(CommHandle& world) = 0;
   virtual ReplayLayer& replay_layer() = 0;

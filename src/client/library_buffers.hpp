@@ -15,6 +15,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -49,8 +50,15 @@ class ResultView : public LibraryBuffer {
   bool is_shown() const { return is_shown_; }
   void settle(bool success) noexcept {
     const bool was_shown = is_shown_.exchange(success);
+    const bool was_restored = is_restored_.exchange(false);
     if (success) return show(was_shown);
-    if (was_shown) hide();
+    if (was_shown || was_restored) hide();
+  }
+  // For one that is hidden. Until the next settle(), the rank sees what `write` puts there.
+  using Writer = std::function<void(std::byte*)>;
+  void restore(const Writer& write) noexcept {
+    is_restored_ = true;
+    cover_with(write);
   }
 
   const std::uint64_t key;  // Of its name and size.
@@ -58,8 +66,10 @@ class ResultView : public LibraryBuffer {
  private:
   virtual void show(bool is_shown_already) = 0;
   virtual void hide() = 0;
+  virtual void cover_with(const Writer& write) = 0;
 
   std::atomic<bool> is_shown_ = false;
+  std::atomic<bool> is_restored_ = false;
 };
 
 // Guarded by the session's lock, but for any().

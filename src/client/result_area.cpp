@@ -62,6 +62,11 @@ class ResultArea::View final : public ResultView {
     if (!is_shown_already) view_.map_file(*area_->file_, entry_.offset, Access::read);
   }
   void hide() override { view_.map_zeros(Access::read); }
+  void cover_with(const Writer& write) override {
+    view_.map_zeros(Access::write);
+    write(view_.bytes().data());
+    view_.make_read_only();
+  }
 
  private:
   std::shared_ptr<ResultArea> area_;

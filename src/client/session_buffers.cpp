@@ -53,7 +53,10 @@ std::shared_ptr<void> Communicator::open_result(std::string_view name, std::size
   if (count == 0) return nullptr;
   const std::size_t size = bytes_of(count, element);
   const std::uint64_t key = base::checksum_of_numbers(base::checksum(std::string(name)), size);
-  return start_of(handle_->session->open_result(key, size));
+  client::Session& session = *handle_->session;
+  const std::shared_ptr<client::ResultView> result = session.open_result(key, size);
+  session.under_lock([&] { session.checkpoints().note_opened(result); });
+  return start_of(result);
 }
 
 }  // namespace gridcast

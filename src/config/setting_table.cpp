@@ -312,6 +312,12 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.timestep_window = parse_time_or_off(text); }},
     {"save-every", "off", "The most timesteps that `begin_timestep()` lets pass between saves.",
      read_save_every},
+    // Turning it off spares each rank four or more copies of each shared result, and the time to
+    // save them. A program does so if it writes every result anew after each save, before it reads
+    // that. See journal/decisions/shared-results-in-checkpoints.md.
+    {"save-shared-results", "true",
+     "Whether checkpoints hold shared results. If not, a restore zeroes them.",
+     [](Settings& into, Text text) { into.saves_shared_results = parse_switch(text); }},
     {"record-size", "auto",
      "The most that a spare keeps for a replay. `auto`: 1600MB, or up to 6400MB with files.",
      [](Settings& into, Text text) {

@@ -47,6 +47,7 @@ struct Settings {
   std::filesystem::path checkpoint_folder;
   std::optional<Duration> timestep_window;
   std::uint64_t save_every = 0;  // 0: off.
+  bool saves_shared_results = true;
   std::size_t record_bytes = 0;
   std::size_t record_bytes_in_memory = 0;  // The rest only if it can lie in files.
   Duration disk_interval{};

@@ -15,12 +15,12 @@ std::size_t best_alignment(std::size_t size);
 // Inaccessible addresses, to map a file's bytes from `offset` over. Throws std::bad_alloc.
 std::byte* reserve_addresses(std::size_t size, std::uint64_t offset);
 
-// A forked child gets none of it. All methods throw std::bad_alloc.
+// A forked child gets SIGSEGV at these addresses. All methods throw std::bad_alloc.
 class Mapping {
  public:
   enum class Access : std::uint8_t { read, write, write_privately };
 
-  explicit Mapping(std::size_t size) : bytes_(reserve_addresses(size, 0), size) {}
+  explicit Mapping(std::size_t size);
   Mapping(const Mapping&) = delete;
   ~Mapping();
 
@@ -30,6 +30,7 @@ class Mapping {
   // Each replaces what the addresses held, at one stroke for all threads.
   void map_zeros(Access access);
   void map_file(const Descriptor& file, std::uint64_t offset, Access access);
+  void make_read_only();
   // Gives a file's bytes their memory now, in huge pages if there are any. It needs Access::write.
   void populate();
 

@@ -66,6 +66,7 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
     return {.racks = settings.racks,
             .near_partners = settings.near_partners,
             .timing = timing,
+            .saves_shared_results = settings.saves_shared_results,
             .launcher_knows_of_one = knows_of_one,
             .on_restored = on_restored};
   }
@@ -76,6 +77,7 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
   return {
       .racks = settings.racks,
       .timing = timing,
+      .saves_shared_results = settings.saves_shared_results,
       // The program may change its working directory later.
       .folder = std::filesystem::absolute(settings.checkpoint_folder),
       .disk_interval = settings.disk_interval,

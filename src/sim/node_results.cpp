@@ -28,6 +28,7 @@ class ReservedView final : public client::ResultView {
  private:
   void show(bool /*is_shown_already*/) override { provenance_.copy(nodes_, own_.data()); }
   void hide() override { provenance_.clear(own_); }
+  void cover_with(const Writer& write) override { write(own_.data()); }
 
   Provenance& provenance_;
   std::span<std::byte> nodes_;

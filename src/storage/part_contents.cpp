@@ -9,6 +9,7 @@ namespace gridcast::storage {
 namespace {
 
 constexpr std::string_view kModules = "gridcast:modules";
+constexpr std::string_view kResult = "gridcast:result:";
 constexpr std::size_t kLongestLabel = 60;
 
 // Takes the text up to the next zero byte off the front.
@@ -65,7 +66,8 @@ std::vector<StoredBuffer> buffers_in(const OpenStoredFile& part) {
     std::string_view texts = spelling;
     StoredBuffer buffer{take_text(texts), take_text(texts), take_text(texts), offset, size,
                         spelling};
-    if (buffer.name != kModules) buffers.push_back(std::move(buffer));
+    if (buffer.name != kModules && !buffer.name.starts_with(kResult))
+      buffers.push_back(std::move(buffer));
     offset += size;
   }
   return buffers;

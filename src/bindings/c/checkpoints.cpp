@@ -25,6 +25,12 @@ RankState translated(const gridcast_state_part* parts, std::size_t count,
       const std::string name = required(part.name, "a part's name");
       if (part.data == nullptr && part.bytes > 0)
         throw std::invalid_argument("`" + name + "` is NULL, unallocated or not contiguous");
+      if (name_sizes != nullptr && name_sizes[state.parts.size()] == SIZE_MAX) {
+        throw std::invalid_argument(
+            "`" + name +
+            "` has been freed or moved since it was added to the state. Make the state anew, or "
+            "assign to `array(:)`: gfortran moves an array in `array = cshift(...)` and the like");
+      }
       if (part.bytes > PTRDIFF_MAX)
         throw std::invalid_argument("`" + name + "` is too large: is its size negative?");
       state.parts.emplace_back(

@@ -27,7 +27,7 @@ add_library(gridcast_fortran STATIC gridcast.f90 gridcast_allocations.f90 gridca
             gridcast_buffers.f90
             gridcast_c.f90 gridcast_calls.f90 gridcast_exact_sums.f90 gridcast_messages.f90
             gridcast_outcomes.f90 gridcast_patterns.f90 gridcast_states.f90 batch_bodies.c layout.c
-            gridcast_stored_checkpoints.f90 openmp_locks.c tickets.c)
+            gridcast_stored_checkpoints.f90 freed_memory.c openmp_locks.c tickets.c)
 add_library(gridcast::fortran ALIAS gridcast_fortran)
 set_property(SOURCE layout.c PROPERTY COMPILE_DEFINITIONS
   GRIDCAST_DESCRIPTOR_HEADER="${GRIDCAST_DESCRIPTOR_HEADER}"

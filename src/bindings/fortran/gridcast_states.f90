@@ -12,12 +12,19 @@ module gridcast_states
     enumerator :: saving, restoring, starting_over, stepping, stepping_replayably
   end enum
 
+  ! Mirrored in freed_memory.c.
+  type, bind(c) :: c_claim
+    integer(c_int64_t) :: watch = 0, frees = 0
+  end type
+
   type :: named_buffer
     character(kind=c_char), allocatable :: name(:)
     type(c_buffer) :: buffer
+    type(c_claim) :: claim
   end type
 
-  ! It only says where its variables lie. So make it anew after allocating one of them again.
+  ! It only says where its variables lie. So make it anew after allocating one of them again, or
+  ! the calls that take it are refused.
   type, public :: gridcast_state
     type(named_buffer), allocatable, private :: parts(:)
   contains
@@ -30,6 +37,14 @@ module gridcast_states
   end type
 
   interface
+    type(c_claim) function watch(start) bind(c, name="gridcast_fortran_watch")
+      import
+      type(c_ptr), value :: start
+    end function
+    logical(c_bool) function was_freed(claim) bind(c, name="gridcast_fortran_was_freed")
+      import
+      type(c_claim), intent(in) :: claim
+    end function
     integer(c_int) function c_flush(comm) bind(c, name="gridcast_flush")
       import
       type(c_ptr), value :: comm
@@ -59,8 +74,14 @@ contains
     longer(:size(state%parts)) = state%parts
     longer(size(longer))%name = transfer(trim(trim(name)//form_of(buffer))//c_null_char, [c_null_char])
     longer(size(longer))%buffer = buffer
+    if (has_memory(buffer)) longer(size(longer))%claim = watch(buffer%start)
     call move_alloc(longer, state%parts)
   end subroutine
+
+  logical function has_memory(buffer)
+    type(c_buffer), intent(in) :: buffer
+    has_memory = buffer%flaw == flawless .and. buffer%bytes > 0 .and. c_associated(buffer%start)
+  end function
 
   ! What follows a name for a restore to compare, as docs/checkpoint-format.md spells it.
   character(200) function form_of(buffer) result(form)
@@ -88,7 +109,9 @@ contains
       associate (buffer => state%parts(i)%buffer)
         spelled(i) = c_state_part(c_loc(state%parts(i)%name), buffer%start, buffer%bytes)
         if (buffer%flaw /= flawless) spelled(i) = c_state_part(spelled(i)%name, c_null_ptr, 1)
+        if (.not. has_memory(buffer)) cycle
       end associate
+      if (was_freed(state%parts(i)%claim)) name_sizes(i) = -1
     end do
   end subroutine
 

@@ -399,6 +399,7 @@ class Communicator:
         def parts() -> states.State:
             return state() if callable(state) else state
 
+        places = states.places(state)
         while True:
             try:
                 self.restore(parts())
@@ -412,11 +413,12 @@ class Communicator:
             try:
                 if is_first_start:
                     self.start_over(parts())
+                places = states.places(state)
                 result = work()
                 self.finish()
                 return result
             except RestoreNeeded:
-                continue
+                states.part_again(state, places)
 
     def reopen(self, name):
         """This rank's part of the latest split of a path, such as "rows/halo", or else None."""

@@ -1,6 +1,8 @@
 """Turns the state of a save or a restore into the native one, or into a refusal."""
-from collections.abc import Mapping
+from collections.abc import Mapping, MutableMapping
 from typing import Any
+
+import numpy
 
 from . import arrays, held_modules
 from .calls import Call
@@ -19,6 +21,24 @@ def spelled(state: State, is_written: bool) -> tuple[list[tuple[bytes, Any]], st
         call = Call("save")
         call.refuse(error)
         return [], call.refusal
+
+
+def places(state: object) -> dict[str, int]:
+    """For part_again(). It keeps no array alive."""
+    return {name: id(part) for name, part in state.items()} if isinstance(state, Mapping) else {}
+
+
+def part_again(state: object, earlier_places: dict[str, int]) -> None:
+    """A failure may come between `state["before"] = state["now"]` and the line that parts the two. This gives each
+    name an array of its own again. One that has stayed under its name is kept, since the program may hold it too."""
+    if not isinstance(state, MutableMapping):
+        return
+    kept: list[Any] = []
+    for name in sorted(state, key=lambda name: id(state[name]) != earlier_places.get(name)):
+        if isinstance(part := state[name], numpy.ndarray):
+            if any(numpy.may_share_memory(part, other) for other in kept):
+                state[name] = part.copy("K")
+            kept.append(state[name])
 
 
 def _part(name: str, buffer: Any, is_written: bool) -> tuple[bytes, Any]:
