@@ -129,6 +129,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Programs' and compilers' errors that go unnoticed](decisions/errors-that-go-unnoticed.md)
 - [A node's ranks move their own bytes](decisions/local-stage.md)
 - [Buffers that a node shares, and what a node holds](decisions/shared-buffers.md)
+- [Shared results in checkpoints](decisions/shared-results-in-checkpoints.md)
 - [Calls in place](decisions/in-place-calls.md)
 - [A refused call takes its number](decisions/refused-calls.md)
 - [A failure that nobody looks at](decisions/unchecked-failures.md)

@@ -54,6 +54,7 @@ requires(Extent > 0) struct ElementForm<std::array<T, Extent>> : ElementForm<T[E
 //   world.save({{"step", step}, {"height", height}});
 //
 // It only says where they lie, as spans do. So make it anew after swapping or resizing a vector.
+// No two parts may overlap.
 struct RankState {
   struct Part {
     // A span, a vector, an array or the like.

@@ -41,14 +41,17 @@ int main(int /*count*/, char** arguments) {
     if (world.rejoined() || step > 0) std::cout << "goes on from " << step << std::endl;
     if (which == "late") total = {};
     for (; step < 10; ++step) {
-      if (!(outcome = begin_timestep())) return outcome;
+      outcome = begin_timestep();
+      if (!outcome) return outcome;
       if (total.size() == 0) total = world.shared_result<long>("total", 1);
       if (step == 6 && world.rank() == 1 && is_first_time())
         std::raise(which == "stop" ? SIGUSR1 : SIGKILL);
       heat[0] += total.data()[0] + step;
-      if (!(outcome = world.allreduce(heat, total, gridcast::Op::sum))) return outcome;
+      outcome = world.allreduce(heat, total, gridcast::Op::sum);
+      if (!outcome) return outcome;
     }
-    if ((outcome = world.save(state))) std::cout << "result " << total.data()[0] << std::endl;
+    outcome = world.save(state);
+    if (outcome) std::cout << "result " << total.data()[0] << std::endl;
     return outcome;
   };
   const gridcast::Outcome end =

@@ -28,7 +28,7 @@ def places(state: object) -> dict[str, int]:
     return {name: id(part) for name, part in state.items()} if isinstance(state, Mapping) else {}
 
 
-def part_again(state: object, earlier_places: dict[str, int]) -> None:
+def part_again(state: Any, earlier_places: dict[str, int]) -> None:
     """A failure may come between `state["before"] = state["now"]` and the line that parts the two. This gives each
     name an array of its own again. One that has stayed under its name is kept, since the program may hold it too."""
     if not isinstance(state, MutableMapping):
