@@ -75,6 +75,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replayed_batch 2 2)
   add_test(NAME model.AMessageKeepsADeathFromBeingReplayedOnlyUntilTheNextSave
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replayed_messages 4 2)
+  add_test(NAME model.ATakeoverTakesBackOnlyADyingRanksDrop
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replayed_drops 4 3)
   add_test(NAME model.AWithdrawnSaveIsMadeAgainUnderTheSameNumbersOnAll
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model withdrawn_save 4)
   add_test(NAME model.NoMessageCrossesAChangeThatIsToldAgain
@@ -93,7 +95,7 @@ if(SPIN)
   endforeach()
   add_test(NAME model.AHomeGivesItsRanksOnlyTheConfirmedImage
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model sent_home 3)
-  foreach(model cut_offs sent_home holders replay replayed_batch replayed_messages withdrawn_save told_again messages)
+  foreach(model cut_offs sent_home holders replay replayed_batch replayed_messages replayed_drops withdrawn_save told_again messages)
     add_test(NAME model.FindsEachPlantedBug.${model}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
   endforeach()
