@@ -27,7 +27,7 @@ void Replay::on_call(const PendingCall& pending, engine::CollectiveArgs& call) n
     replayer->recall(call, pending);
   }
 } catch (const std::bad_alloc&) {
-  spoil(client::kLackedMemory);
+  record.give_memory_back();
 }
 
 // The call is marked even if this rank's record is spoilt, since that decides its plan.
@@ -62,7 +62,7 @@ void Replay::on_finished(PendingCall& pending, engine::Finished& finished) noexc
         : pending.is_recall ? fmt::format("{} could not be recalled: {}", call, finished.reason)
                             : fmt::format("{} failed with {}", call, name(finished.error)));
 } catch (const std::bad_alloc&) {
-  spoil(client::kLackedMemory);
+  record.give_memory_back();
 }
 
 const engine::ReplayOutlook* Replay::take_new_outlook() {
@@ -134,7 +134,7 @@ PendingCall* Replay::say_caught_up() noexcept {
 }
 
 // A step of a replay that a further takeover has ended fails with `membership_changed`.
-PendingCall* Replay::go_on() noexcept {
+PendingCall* Replay::go_on() noexcept try {
   const os::StandardArithmetic arithmetic;
   if (PendingCall* const step = steps_.value().resume()) return step;
   const Outcome outcome = steps_->wait();
@@ -153,6 +153,11 @@ PendingCall* Replay::go_on() noexcept {
     side_->session->spoil_record("a step of the replay failed: " +
                                  client::describe(Access::report(outcome)));
   }
+  return nullptr;
+} catch (const std::bad_alloc&) {
+  steps_.reset();
+  side_->session->spoil_record(client::kLackedMemory);
+  side_->session->end_redo(*side_->status, client::kLackedMemory);  // The world may be free.
   return nullptr;
 }
 

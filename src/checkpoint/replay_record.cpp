@@ -93,6 +93,11 @@ void ReplayRecord::spoil(std::string_view cause) noexcept {
   if (why_spoilt_.empty()) why_spoilt_ = cause.substr(0, engine::kLongestReason);
 }
 
+void ReplayRecord::give_memory_back() noexcept {
+  spoil(client::kLackedMemory);
+  sent_.give_memory_back();
+}
+
 std::uint64_t ReplayRecord::digest_without_input(const NextCall& next) const {
   return base::checksum_of_numbers(next.place > 0U ? last_digest_ : 0, next.fingerprint,
                                    checksum_of(next.call.sends), checksum_of(next.call.receives));

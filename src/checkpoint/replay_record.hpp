@@ -67,6 +67,7 @@ class ReplayRecord {
   void adopt(std::vector<CallInRecord> calls, Rank self, Digests own);
   void forget() noexcept;  // It is then empty, and not spoilt.
   void spoil(std::string_view cause) noexcept;
+  void give_memory_back() noexcept;  // For lack of it. That spoils the record too.
   const std::string& why_spoilt() const { return why_spoilt_; }
 
   // These three are for a call as it is issued. The first is asked once for each, in their order.

@@ -68,7 +68,7 @@ StepSequence ReplaySteps::caught_up(CommHandle& side) {
 }
 
 // Those of the calls that have joined the record.
-std::vector<std::span<const std::byte>> ReplaySteps::blocks_for(Rank rank) const {
+std::vector<SentBlocks::Block> ReplaySteps::blocks_for(Rank rank) const {
   return replay_.record.sent().sent_to(rank, replay_.record.calls().size());
 }
 
@@ -205,6 +205,7 @@ std::vector<ReplaySteps::Message> ReplaySteps::messages() {
 
 void ReplaySteps::pack(const Message& message, std::byte* to) const {
   const ReplayRecord& record = replay_.record;
+  if (!record.why_spoilt().empty()) throw std::runtime_error(record.why_spoilt());
   if (message.kind == Message::Kind::calls) return memory_.copy(calls_, to);
   if (message.kind == Message::Kind::digests)
     return memory_.copy(std::as_bytes(std::span(*record.digests_of(message.of))), to);
@@ -212,7 +213,7 @@ void ReplaySteps::pack(const Message& message, std::byte* to) const {
   std::size_t left = message.size;
   for (const auto block :
        blocks_for(message.kind == Message::Kind::results ? kEveryRank : message.to)) {
-    const auto counted = block.first(std::min(block.size(), left));
+    const auto counted = block.part(0, std::min(block.size(), left));
     record.sent().copy_out(counted, std::exchange(to, to + counted.size()));
     left -= counted.size();
   }
@@ -223,7 +224,7 @@ StepSequence ReplaySteps::trade_records() {
   std::vector<Message> received;
   Images going;
   Images coming;
-  Request request = images_.step("records", [&](PendingCall& /*pending*/) {
+  const auto spell = [&](PendingCall& /*pending*/) {
     Pattern& pattern = images_.pattern_;
     for (const Message& message : messages()) {
       (message.from == self_ ? sent : received).push_back(message);
@@ -238,6 +239,9 @@ StepSequence ReplaySteps::trade_records() {
         pack(message, std::exchange(next, next + message.size));
     });
     return images_.exchange(going.bytes(), coming.bytes());
+  };
+  Request request = images_.step("records", spell, [this](engine::CollectiveArgs& call) {
+    call.restores_names = std::ranges::binary_search(newcomers_, self_);
   });
   Outcome outcome = co_await request;
   if (failed(outcome)) co_return outcome;

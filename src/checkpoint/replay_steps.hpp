@@ -59,7 +59,7 @@ class ReplaySteps {
   std::vector<Rank> those_with_images_at_home() const;
   StepSequence trade_records();
   std::vector<Message> messages();
-  std::vector<std::span<const std::byte>> blocks_for(Rank rank) const;
+  std::vector<SentBlocks::Block> blocks_for(Rank rank) const;
   void pack(const Message& message, std::byte* to) const;
   void take_records(const std::vector<Message>& received, const Images& bytes);
   void check_what_was_heard();

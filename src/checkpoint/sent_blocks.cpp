@@ -41,45 +41,48 @@ void SentBlocks::keep(Sequence call, std::span<const std::byte> input,
   std::size_t size = 0;
   for (const PeerBlock& block : blocks) size += block.size;
   if (size < kShortestShelved || !memory_.has_real_bytes())
-    return copy_to(take(size), call, input, blocks);
+    return copy_to(take(size), 0, call, input, blocks);
   Chunk chunk = std::exchange(next_to_shelve_, {});
   if (chunk.size < size || chunk.size / 2 > size) chunk = {shelf_.allocate(size), size};
-  copy_to(shelved_.emplace_back(chunk).bytes.get(), call, input, blocks);
+  shelved_.push_back(chunk);
+  copy_to(chunk.bytes.get(), shelved_.size(), call, input, blocks);
   shelf_.shelve(chunk.bytes);
   next_to_shelve_ = {shelf_.allocate(chunk.size), chunk.size};
 }
 
-void SentBlocks::copy_to(std::byte* next, Sequence call, std::span<const std::byte> input,
-                         const std::vector<PeerBlock>& blocks) {
+void SentBlocks::copy_to(std::byte* next, std::uint32_t shelved_in, Sequence call,
+                         std::span<const std::byte> input, const std::vector<PeerBlock>& blocks) {
   for (std::size_t at = 0; const auto& [peer, offset, size] : blocks) {
     memory_.copy(input.subspan(offset, size), next);
     if (continues_run(blocks, at++)) {
       ++kept_.back().count;
     } else {
-      kept_.push_back({.call = call, .to = peer, .bytes = {next, size}});
+      kept_.push_back({.call = call, .to = peer, .first = {{next, size}, shelved_in}});
     }
     next += size;
   }
 }
 
-std::vector<std::span<const std::byte>> SentBlocks::sent_to(Rank rank, Sequence end) const {
-  std::vector<std::span<const std::byte>> blocks;
+std::vector<SentBlocks::Block> SentBlocks::sent_to(Rank rank, Sequence end) const {
+  std::vector<Block> blocks;
   for (const auto& [call, to, count, first] : kept_) {
     if (rank >= to && rank - to < count && call < end)
-      blocks.emplace_back(first.data() + (rank - to) * first.size(), first.size());
+      blocks.push_back(first.part((rank - to) * first.size(), first.size()));
   }
   return blocks;
 }
 
-void SentBlocks::copy_out(std::span<const std::byte> block, std::byte* to) const {
-  for (const Chunk& chunk : shelved_) {
-    const std::size_t offset = reinterpret_cast<std::uintptr_t>(block.data()) -
-                               reinterpret_cast<std::uintptr_t>(chunk.bytes.get());
-    if (offset >= chunk.size) continue;
-    if (os::Shelf::copy_out(chunk.bytes, offset, {to, block.size()})) return;
-    throw std::runtime_error("the file that held a sender's blocks has been damaged");
-  }
-  memory_.copy(block, to);
+void SentBlocks::copy_out(const Block& block, std::byte* to) const {
+  if (block.shelved_in == 0) return memory_.copy(block.bytes, to);
+  const os::Shelf::Bytes& chunk = shelved_[block.shelved_in - 1].bytes;
+  if (!os::Shelf::copy_out(chunk, block.bytes.data() - chunk.get(), {to, block.size()}))
+    throw std::runtime_error("the file that held a sender's blocks is damaged, or cannot be read");
+}
+
+void SentBlocks::give_memory_back() noexcept {
+  clear();
+  unused_.clear();
+  next_to_shelve_ = {};
 }
 
 void SentBlocks::clear() {

@@ -9,17 +9,29 @@ namespace gridcast::checkpoint {
 
 class SentBlocks {
  public:
+  // Only copy_out() may read its bytes, which may lie in a file.
+  struct Block {
+    std::span<const std::byte> bytes;
+    std::uint32_t shelved_in = 0;  // 1 + its place among the chunks that are shelved, or 0.
+
+    std::size_t size() const { return bytes.size(); }
+    Block part(std::size_t offset, std::size_t size) const {
+      return {{bytes.data() + offset, size}, shelved_in};
+    }
+  };
+
   explicit SentBlocks(ImageMemory& memory) : memory_(memory) {}
 
   static std::size_t bytes_to_keep(const std::vector<PeerBlock>& blocks);
   std::size_t room(std::size_t held, std::size_t memory) const { return shelf_.room(held, memory); }
   void keep(Sequence call, std::span<const std::byte> input, const std::vector<PeerBlock>& blocks);
   // Those of the calls below `end`, in the order sent. Calls go by their indices in the record.
-  std::vector<std::span<const std::byte>> sent_to(Rank rank, Sequence end) const;
-  // For a part of one of those, which may lie in a file. Throws if that has damaged it.
-  void copy_out(std::span<const std::byte> block, std::byte* to) const;
+  std::vector<Block> sent_to(Rank rank, Sequence end) const;
+  // For a part of one of those. Throws if a file cannot give it back as it was.
+  void copy_out(const Block& block, std::byte* to) const;
   // The memory that was in use is used again, since fresh pages are slow.
   void clear();
+  void give_memory_back() noexcept;  // And forgets all.
 
  private:
   // Blocks of one size, end to end, for ranks in a row.
@@ -27,7 +39,7 @@ class SentBlocks {
     Sequence call = 0;
     Rank to = 0;
     Rank count = 1;
-    std::span<const std::byte> bytes;  // Of the first.
+    Block first;
   };
   struct Chunk {
     std::shared_ptr<std::byte[]> bytes;
@@ -36,8 +48,8 @@ class SentBlocks {
   };
 
   std::byte* take(std::size_t size);
-  void copy_to(std::byte* next, Sequence call, std::span<const std::byte> input,
-               const std::vector<PeerBlock>& blocks);
+  void copy_to(std::byte* next, std::uint32_t shelved_in, Sequence call,
+               std::span<const std::byte> input, const std::vector<PeerBlock>& blocks);
 
   ImageMemory& memory_;
   std::vector<Kept> kept_;

@@ -205,7 +205,15 @@ void RankMail::begin_count() {
 void RankMail::note_takeover(const engine::TakeoverNews& news) {
   for (const Rank rank : news.taken_over.expand()) {
     credit_.renew(rank, news.next);
-    for (auto& [id, box] : boxes_) box.watched.erase(rank);
+    // It may have dropped a communicator only as it died.
+    const auto is_its_last = [rank](const Envelope& it) {
+      return it.kind == Envelope::Kind::last && it.from == rank;
+    };
+    for (auto& [id, box] : boxes_) {
+      box.watched.erase(rank);
+      if (box.gone.erase(rank) > 0) box.members_gone = 0;
+      std::erase_if(box.early, is_its_last);
+    }
   }
 }
 

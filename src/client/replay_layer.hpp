@@ -64,6 +64,8 @@ struct Hold {
   std::shared_ptr<const engine::TakeoverNews> news;  // Null unless the world is held.
   Next next = Next::steps;
   bool has_asked_to_go_back = false;
+  bool is_newcomer = false;
+  bool is_ahead = false;                // Of a newcomer, though the world may be free.
   std::uint64_t replays_ended = 0;      // Those that have freed the world.
   PendingCall* step = nullptr;          // It may be of a replay that is over, or be a redo.
   bool is_advancing = false;            // Some thread is in the layer.

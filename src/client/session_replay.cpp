@@ -21,6 +21,7 @@ void Session::on_takeover(engine::TakeoverNews&& news) {
   hold_.news = std::make_shared<engine::TakeoverNews>(std::move(news));
   hold_.next = Hold::Next::steps;
   mail_->note_takeover(*hold_.news);
+  hold_.is_newcomer = hold_.is_newcomer || !admitted_;
   replay_.on_takeover(/*is_newcomer=*/!admitted_);
   go_back_if_spoilt();
 }
@@ -28,7 +29,7 @@ void Session::on_takeover(engine::TakeoverNews&& news) {
 void Session::end_hold() {
   post_held_bulletin();
   hold_.news.reset();
-  hold_.has_asked_to_go_back = false;
+  hold_.has_asked_to_go_back = hold_.is_newcomer = false;
 }
 
 void Session::tell_operator(engine::Command&& news) {
@@ -73,6 +74,11 @@ void Session::note_for_replay(engine::Finished& finished) {
   if (pending->frees_world && finished.error == Error::none) {
     ++hold_.replays_ended;
     end_hold();
+  }
+  if (hold_.is_ahead && pending->status == world_ && finished.error == Error::none &&
+      pending->style == CallStyle::blocking && !pending->report.is_provisional()) {
+    hold_.is_ahead = false;
+    tell_operator(engine::Lead{});
   }
   if (pending->status == world_ || finished.communicator == engine::CommunicatorId::side)
     replay_.on_finished(*pending, finished);
@@ -158,6 +164,10 @@ void Session::advance_replay(Lock& lock) noexcept {
   std::unique_ptr<CommHandle> side;
   if (!goes_on && hold_.next == Hold::Next::steps) side = side_handle();
   if (!goes_on) hold_.next = side ? Hold::Next::caught_up : Hold::Next::nothing;
+  if (!goes_on && !side && !hold_.is_newcomer && (open_requests_ > 0 || world_->batch)) {
+    hold_.is_ahead = true;
+    tell_operator(engine::Lead{true});
+  }
   hold_.is_advancing = true;
   lock.unlock();
   PendingCall* const step = goes_on ? replay_.go_on()

@@ -50,7 +50,7 @@ void CommState::issue(Slot slot, CollectiveArgs&& call) {
   if (call.is_last_of_its_number()) ++caller->issued;
   if (abandons(call)) last_abandoned_ = std::max(last_abandoned_.value_or(0), call.sequence);
   const Time issued = std::min(call.issued_at, context_.now);
-  const Time deadline = call.deadline ? issued + *call.deadline : kNever;
+  const Time deadline = deadline_of(call, issued);
   caller->queue.emplace_back(std::move(call), deadline, issued);
   if (caller->queue.size() == 1) caller->pass_due_change_on();
   hand_out_failures();
@@ -226,6 +226,8 @@ void CommState::succeed() {
     ++context_.successes;
     if (first_call().issue->ends_job) keeper_.on_end_of_job();
     if (first_call().issue->frees_world) keeper_.free_world();
+    if (first_call().issue->restores_names)
+      keeper_.restore_names(keeper_.job_register().history().applied.restore);
     if (first_call().issue->settles_names()) keeper_.on_checkpoint(*first_call().issue);
     if (first_call().issue->confirms_checkpoint) {
       note_checkpoint(context_, map());

@@ -49,6 +49,7 @@ class CommState {
     virtual Register& job_register() = 0;
     // The last step of a save or a restore has succeeded, and the ranks are about to hear that.
     virtual void on_checkpoint(const CollectiveArgs& step) = 0;
+    virtual void restore_names(Sequence restore) = 0;  // Tells the ranks NamesRestored.
     virtual void activate(CommState& comm) = 0;
     // A pending subgroup has ended so.
     virtual void keep_failure(CommunicatorId id, const Failure& failure) = 0;
@@ -96,6 +97,7 @@ class CommState {
   bool is_given_up_by(Slot slot);
   Sequence issued_by(Slot slot);                    // The number of the rank's next call.
   bool has_call_from_number(Sequence first) const;  // Whether one that late is next in turn.
+  Sequence prepared_save() const;                   // As in a Moment, or 0.
   std::string path() const;
   // The register no longer lists it.
   void on_closed();
@@ -236,6 +238,7 @@ class CommState {
   void fail(Failure failure);
   void go_back_for(const Failure& failure);
   void begin_life(Life life, const Failure& why);  // See envelope.hpp.
+  Time deadline_of(const CollectiveArgs& call, Time issued) const;
   void end_work();
   void begin_afresh_on(const Map& map);
   void fail_all_and_go_on_at(Sequence next, Error error);

@@ -93,6 +93,12 @@ bool CommState::has_call_from_number(Sequence first) const {
   return next_ >= first && std::ranges::any_of(callers_, &Caller::has_own_call);
 }
 
+Sequence CommState::prepared_save() const {
+  if (!attempt_ || !attempt_->commit().prepared()) return 0;
+  const CollectiveArgs& call = *first_call().issue;
+  return call.settles_names() ? call.moment.save : 0;
+}
+
 bool CommState::is_given_up_by(Slot slot) {
   const Caller* const caller = caller_in(slot);
   return caller != nullptr && caller->has_given_up;

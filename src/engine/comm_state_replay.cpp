@@ -33,12 +33,15 @@ void CommState::withdraw(Slot slot) {
   while (!caller->queue.empty()) finish(*caller, {.error = Error::restore_needed});
 }
 
+Time CommState::deadline_of(const CollectiveArgs& call, Time issued) const {
+  return call.deadline ? std::max(issued, context_.deadlines_begin) + *call.deadline : kNever;
+}
+
 void CommState::begin_deadlines_anew() {
   for (Caller& caller : callers_) {
     for (Queued& queued : caller.queue) {
       queued.issued = context_.now;
-      const bool runs = queued.call.deadline && !caller.is_redoing;
-      queued.deadline = runs ? context_.now + *queued.call.deadline : kNever;
+      queued.deadline = caller.is_redoing ? kNever : deadline_of(queued.call, context_.now);
       queued.expired_in_queue = false;
     }
   }

@@ -66,6 +66,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   }
   void withdraw(Slot slot);
   void end_redo(Slot slot, const Redone& redone);
+  void note_lead(Slot slot, const Lead& lead);
   void on_packet(fabric::Packet&& packet);
   Needs advance();
 
@@ -125,6 +126,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void free_world() override;
   Register& job_register() override { return register_; }
   void on_checkpoint(const CollectiveArgs& step) override;
+  void restore_names(Sequence restore) override;
   void tell_names_to_store();
   void keep_failure(CommunicatorId id, const Failure& failure) override;
 
@@ -168,7 +170,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::string why_not_held(const RecoveryReport& verdicts, const Map& map) const;
   void hold_world(const membership::Decision& decision, const Map& map,
                   const RecoveryReport& verdicts);
-  void stop_holding();
+  void let_clocks_run();
   void forget_replays();
 
   void activate_all();
@@ -191,6 +193,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::set<CommunicatorId> invitations_;
   std::set<Slot> leavers_;
   std::set<Slot> may_return_;  // Those of them that have only offered to leave.
+  std::set<Slot> ahead_;       // Of a newcomer.
+  Duration checkpoint_age_{};  // At the last takeover.
+  Sequence last_save_ = 0;     // As in a Moment.
   std::map<Slot, BlockedRank> blocked_;
   Time look_at_blocked_;
   bool suspects_deadlock_ = false;

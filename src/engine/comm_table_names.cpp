@@ -66,6 +66,7 @@ void CommTable::tell_names_to_store() {
 }
 
 void CommTable::on_checkpoint(const CollectiveArgs& step) {
+  last_save_ = step.moment.save;
   register_.on_checkpoint({step.moment.save, step.goes_back_to, step.stored_names});
   tell_of_closings();
   tell_names_to_store();
@@ -76,12 +77,14 @@ void CommTable::on_checkpoint(const CollectiveArgs& step) {
     activate(*comm);
     for (Slot slot = 0; slot < slots; ++slot) comm->give_up(slot);
   }
+  restore_names(step.moment.save);
+}
+
+void CommTable::restore_names(Sequence restore) {
   Families standing = register_.families();
   settle_names(standing);
-  for (Slot slot = 0; slot < slots; ++slot) {
-    context_.host.notify(
-        slot, NamesRestored{step.moment.save, splits_without(standing, world_rank(slot))});
-  }
+  for (Slot slot = 0; slot < context_.config.ranks_per_node; ++slot)
+    context_.host.notify(slot, NamesRestored{restore, splits_without(standing, world_rank(slot))});
 }
 
 // A rank makes no call on what it has given up itself.

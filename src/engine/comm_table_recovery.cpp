@@ -180,7 +180,8 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   context_.era = era;
   if (ends_era) end_era(map);
   frozen_since_.reset();
-  register_.move_to(map, tree_of_all_nodes(map), verdicts.families, verdicts.name_history);
+  register_.move_to(map, tree_of_all_nodes(map), verdicts.families, verdicts.name_history,
+                    holds ? std::optional(verdicts.replay.last_save) : std::nullopt);
   drop_ended();
   for (const auto& comm : comms_) {
     if (!register_.lists(comm->id())) comm->on_closed();

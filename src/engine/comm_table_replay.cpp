@@ -48,8 +48,9 @@ ReplayProgress CommTable::report_replay() {
                           .has_leaver = !leavers_.empty()};
   if (wants_to_go_back())
     progress.wish_to_go_back = context_.wish_to_go_back.value_or("a rank has left");
-  if (progress.is_declared)
-    progress.checkpoint_age = context_.checkpoint_clock.age(context_.now).value_or(Duration());
+  if (!progress.is_declared) return progress;
+  progress.checkpoint_age = context_.checkpoint_clock.age(context_.now).value_or(Duration());
+  progress.last_save = std::max(last_save_, comms_.front()->prepared_save());
   return progress;
 }
 
@@ -76,7 +77,8 @@ void CommTable::hold_world(const membership::Decision& decision, const Map& map,
   open_side();
   context_.holds_world = true;
   context_.replay_log.on_held(context_.now);
-  if (context_.hangs) context_.hangs->pause(verdicts.replay.checkpoint_age);
+  checkpoint_age_ = verdicts.replay.checkpoint_age;
+  if (context_.hangs) context_.hangs->pause(checkpoint_age_);
   const Opened world = comms_.front()->opened().begin()->second;
   context_.announce(EventKind::held, CommunicatorId::world, world.next, context_.replay);
   tell_ranks_of_replay(context_, world, decision, map);
@@ -92,21 +94,32 @@ void CommTable::free_world() {
   context_.replay_log.on_freed(context_.now);
   context_.announce(EventKind::freed, CommunicatorId::world,
                     comms_.front()->opened().begin()->second.next, context_.replay);
-  stop_holding();
+  context_.holds_world = false;
   tell_names_to_store();  // Rank 0 may be a newcomer.
+  let_clocks_run();
+}
+
+void CommTable::note_lead(Slot slot, const Lead& lead) {
+  if (lead.is_ahead && context_.holds_world) ahead_.insert(slot);
+  if (!lead.is_ahead && ahead_.erase(slot) > 0 && ahead_.empty() && !context_.holds_world)
+    let_clocks_run();
+}
+
+void CommTable::let_clocks_run() {
+  context_.deadlines_begin =
+      ahead_.empty() ? Time() : context_.now + longest_wait_for_a_newcomer(checkpoint_age_);
+  if (context_.hangs && ahead_.empty()) context_.hangs->resume();
   for (const auto& comm : comms_) {
     comm->begin_deadlines_anew();
     activate(*comm);
   }
 }
 
-void CommTable::stop_holding() {
-  context_.holds_world = false;
-  if (context_.hangs) context_.hangs->resume();
-}
-
 void CommTable::forget_replays() {
-  stop_holding();
+  context_.holds_world = false;
+  ahead_.clear();
+  context_.deadlines_begin = {};
+  if (context_.hangs) context_.hangs->resume();
   context_.replay = 0;
   context_.digest_keepers.clear();
   context_.wish_to_go_back.reset();

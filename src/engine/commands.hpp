@@ -190,6 +190,7 @@ struct CollectiveArgs {
   bool is_redo = false;
   ReplayNumber replay = 0;  // Of a side call.
   bool frees_world = false;
+  bool restores_names = false;        // A newcomer's side call, whose success brings NamesRestored.
   std::vector<RankTrade> deliveries;  // See deliveries.hpp.
   bool sends_heard_images = false;    // An exchange's input is what those brought to this node.
   MailCount mail;                     // Of a save's first step.
@@ -208,7 +209,7 @@ struct CollectiveArgs {
                     confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
                     was_overlooked, due_change, is_request, outer_batch, ends_job, stored_names,
                     declares_replay, recorded, is_recall, is_redo, replay, frees_world, deliveries,
-                    sends_heard_images, mail, body, shares_result, clears_gaps);
+                    sends_heard_images, mail, body, shares_result, clears_gaps, restores_names);
   }
   bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
@@ -308,6 +309,12 @@ struct Redone {
   auto fields() { return std::tie(era, replay); }
 };
 
+// The rank has, or no longer has, a lead over a newcomer. See replay.hpp.
+struct Lead {
+  bool is_ahead = false;
+  auto fields() { return std::tie(is_ahead); }
+};
+
 // These two are only for the operator (replay_log.hpp). A rank posts this one when it changes.
 struct ReplayOutlook {
   std::string obstacle;  // Why its record allows no replay, as a clause. Empty if it does.
@@ -343,7 +350,7 @@ struct MessageWaits {
 
 using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
                              OfferToLeave, RequestWait, MessageWaits, DigestKeepers, GoBack,
-                             Withdraw, Redone, Post, ReplayOutlook, TimestepBegun>;
+                             Withdraw, Redone, Lead, Post, ReplayOutlook, TimestepBegun>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
@@ -457,7 +464,7 @@ struct Closing {
 };
 
 // It comes just before the success of a restore, and after the Closing of all that this closes. The
-// rank has its part of every other split again.
+// rank has its part of every other split again. A newcomer that restores alone gets it too.
 struct NamesRestored {
   Sequence restore = 0;                            // As in a Moment.
   std::map<std::string, CommunicatorId> left_out;  // The paths and parents of those that gave none.

@@ -9,7 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBetweenWords = 1s;
-constexpr Duration kLeastLimitInAReplay = 10min;
 
 }  // namespace
 
@@ -29,7 +28,7 @@ void HangWatch::on_command(Slot slot, const Command& command, Time now) {
 
 void HangWatch::pause(Duration checkpoint_age) {
   if (!before_pause_) before_pause_ = ranks_;
-  timeout_ = std::max(config_.timeouts.hang.value(), kLeastLimitInAReplay) + 2 * checkpoint_age;
+  timeout_ = longest_wait_for_a_newcomer(checkpoint_age, config_.timeouts.hang.value());
 }
 
 // A count that began anew meanwhile keeps no more than it had before.

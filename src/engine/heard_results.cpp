@@ -26,8 +26,17 @@ void HeardResult::write(Slot /*slot*/, Address address, const Payload& payload,
   GRIDCAST_ASSERT(offset + payload.size <= size_);
   if (payload.size == 0) return;
   if (payload.base == nullptr) return void(pieces_.insert_or_assign(offset, payload));
-  if (!bytes_.block) bytes_ = memory_.allocate_for_record(size_);
+  if (!bytes_.block) allocate();
   copy_to_output(payload.bytes(), reinterpret_cast<Address>(bytes_.base) + offset, size_);
+}
+
+// The plan may need the result for other nodes. A process that has no room for even that one could
+// hold no rank, since each has a buffer of its size.
+void HeardResult::allocate() try {
+  bytes_ = memory_.allocate_for_record(size_);
+} catch (const std::bad_alloc&) {
+  record_.give_memory_back();
+  bytes_ = memory_.allocate_for_record(size_);
 }
 
 void HeardResult::set_aside() const {
@@ -42,7 +51,7 @@ std::optional<Payload> HeardResult::recall(std::size_t offset, std::size_t size)
 std::shared_ptr<HeardResult> HeardResults::open(std::size_t size) {
   has_heard_any_ = true;  // Not at its commit, which may be by the decision that asks this.
   while (!kept_.empty() && bytes_ + size > bound()) drop_before(kept_.begin()->first.first + 1);
-  return std::make_shared<HeardResult>(host_.memory(), size);
+  return std::make_shared<HeardResult>(*this, host_.memory(), size);
 }
 
 // A fence is made again, maybe with another result, if only the dead and listeners saw it commit.
@@ -84,6 +93,13 @@ void HeardResults::drop_before(Sequence base) {
   if (call_of_images_ < base) keep_images(0, nullptr);
   free_before({base, 0});
   since_ = std::max(since_, base);
+}
+
+void HeardResults::give_memory_back() {
+  if (!kept_.empty()) since_ = std::max(since_, kept_.rbegin()->first.first + 1);
+  kept_.clear();
+  bytes_ = 0;
+  images_.reset();
 }
 
 void HeardResults::forget() {

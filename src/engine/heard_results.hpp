@@ -18,13 +18,16 @@ inline CallPosition position_of(const CollectiveArgs& call) {
   return {call.sequence, call.place.value_or(0)};
 }
 
+class HeardResults;
+
 // One call's result, laid out as a rank's output is. It is also the Memory through which Buffers
 // reach it, in which it lies at kAddress. Each byte is written once.
 class HeardResult final : public LocalMemory {
  public:
   static constexpr Address kAddress = 4096;
 
-  HeardResult(Memory& memory, std::size_t size) : memory_(memory), size_(size) {}
+  HeardResult(HeardResults& record, Memory& memory, std::size_t size)
+      : record_(record), memory_(memory), size_(size) {}
 
   std::size_t size() const { return size_; }
   // What it gives may outlive the result.
@@ -41,6 +44,9 @@ class HeardResult final : public LocalMemory {
   std::optional<Payload> recall(std::size_t offset, std::size_t size);
 
  private:
+  void allocate();
+
+  HeardResults& record_;
   Memory& memory_;
   std::size_t size_;
   Payload bytes_;
@@ -69,6 +75,8 @@ class HeardResults {
   void drop_before(Sequence base);
   // Likewise, if no call between that and this position has been recorded.
   void free_before(CallPosition position);
+  // Drops all results, and has their memory back at once.
+  void give_memory_back();
   // The node may miss a call, or the era has ended.
   void forget();
 

@@ -74,9 +74,9 @@ class Memory {
   }
   // How many of those bytes it can have at once, now that it has so many.
   virtual std::size_t room_for_record(std::size_t /*held*/) const { return SIZE_MAX; }
-  // They are now filled. A driver may move them to a file, if they stay at their address.
+  // They are now filled. A driver may move them to a file, where only read_shelved() finds them.
   virtual void shelve(const Payload& /*bytes*/) {}
-  // Nothing if that file has damaged them.
+  // Nothing if they cannot be had back as they were.
   virtual std::optional<Payload> read_shelved(const Payload& bytes, std::size_t offset,
                                               std::size_t size) {
     return bytes.slice(offset, size);

@@ -61,6 +61,7 @@ struct NodeContext {
   // See replay.hpp.
   ReplayNumber replay = 0;
   bool holds_world = false;
+  Time deadlines_begin;          // No sooner. It lies ahead while a rank here leads a newcomer.
   bool keeps_listeners = false;  // The last decision changed neither those nor any holder.
   HeardResults heard{config, host};
   std::map<NodeId, std::size_t> rooms_of_listeners;  // Of those below this node, on this map.

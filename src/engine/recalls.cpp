@@ -111,7 +111,7 @@ bool Recalls::give_some(Answer& answer) {
     } else {
       const std::optional<Payload> bytes =
           heard ? heard->recall(piece.offset, piece.size) : buffers.read_input(piece);
-      if (!bytes) return give_up("the file that held its result has been damaged");
+      if (!bytes) return give_up("the file that held its result is damaged, or cannot be read");
       fetched.emplace_back(piece.offset, std::make_shared<std::optional<Payload>>(bytes));
     }
     has_worked = true;

@@ -228,6 +228,7 @@ void ReplayProgress::add(const ReplayProgress& other) {
   has_leaver = has_leaver || other.has_leaver;
   wish_to_go_back = std::max(wish_to_go_back, other.wish_to_go_back);
   checkpoint_age = std::max(checkpoint_age, other.checkpoint_age);
+  last_save = std::max(last_save, other.last_save);
 }
 
 void RecoveryReport::add(RecoveryReport other) {

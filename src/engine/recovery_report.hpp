@@ -144,10 +144,11 @@ struct ReplayProgress {
   bool has_leaver = false;
   std::optional<std::string> wish_to_go_back;  // One of the reasons.
   Duration checkpoint_age{};
+  Sequence last_save = 0;  // As in a Moment. Some node is prepared for it, so all have called it.
 
   void add(const ReplayProgress& other);
   auto fields() {
-    return std::tie(number, is_declared, has_leaver, wish_to_go_back, checkpoint_age);
+    return std::tie(number, is_declared, has_leaver, wish_to_go_back, checkpoint_age, last_save);
   }
 };
 

@@ -11,7 +11,7 @@ namespace gridcast::engine {
 using State = Family::State;
 
 void Register::move_to(const Map& map, const plan::Branch& tree, const Families& families,
-                       const NameHistory& history) {
+                       const NameHistory& history, std::optional<Sequence> replayed_from) {
   map_ = map;
   // Every live node is in that tree, so each route is one hop.
   tree_links_.clear();
@@ -25,8 +25,22 @@ void Register::move_to(const Map& map, const plan::Branch& tree, const Families&
   for (const auto& [id, family] : families) {
     if (enter(family).are_all(State::vacant)) erase(family.split_record.child(0));
   }
+  std::erase_if(own_drops_, [this](const auto& own) { return !lists(own.first); });
+  if (replayed_from) {
+    const auto is_since = [&](const auto& it) { return it.second.moment.save >= *replayed_from; };
+    for (Family& family : families_ | std::views::values) std::erase_if(family.drops, is_since);
+    for (const auto& [id, drop] : own_drops_) tell(Dropping{id, drop});
+  }
   is_frozen_ = false;
   for (const News& news : std::exchange(unsent_, {})) tell(news);
+}
+
+void Register::note_drop(CommunicatorId id, const Family::Drop& drop) {
+  if (lists(id)) {
+    Family::Drop& own = own_drops_.try_emplace(id, drop).first->second;
+    if (drop.outranks(own)) own = drop;
+  }
+  tell(Dropping{id, drop});
 }
 
 const Family& Register::enter(Family family) {
@@ -52,6 +66,7 @@ void Register::unlist(CommunicatorId id) {
   Family& family = families_.at(family_id);
   family.children.erase(id);
   unlisted_.push_back(id);
+  own_drops_.erase(id);
   if (!family.are_all(State::vacant)) return;
   const SplitRecord& split_record = family.split_record;
   for (auto& [other_id, other] : families_) {

@@ -11,6 +11,9 @@
 // is only noted, as a *drop*, which a restore takes back. A save closes a split once each of its
 // communicators has been dropped, so a restore gives all of a split's ranks their parts, or none.
 //
+// A takeover takes back all drops since the last save, and each survivor repeats its own. The dead
+// rank may have made its own only as it unwound, and the newcomer makes any others again.
+//
 // Between attempts, a checkpoint on disk takes the register's place: see stored_names.hpp.
 //
 // News spreads along a tree of all live nodes, and only between recoveries:
@@ -36,7 +39,7 @@
 // 6. Every node applies a save or a restore after all that the ranks did before it, and before all
 //    that they do once it has succeeded. So all close the same names.
 //
-// tests/model/names.pml checks what programs then find.
+// tests/model/names.pml checks what programs then find, and replayed_drops.pml the takeover.
 #pragma once
 
 #include <functional>
@@ -69,10 +72,14 @@ class Register {
 
   // From here until move_to(), this node's own news waits.
   void freeze() { is_frozen_ = true; }
-  void forget_unsent_news() { unsent_.clear(); }
-  // `tree` is this node's place in the world's call tree.
+  void forget_unsent_news() {
+    unsent_.clear();
+    own_drops_.clear();
+  }
+  // `tree` is this node's place in the world's call tree. A takeover gives the save that is
+  // replayed from.
   void move_to(const Map& map, const plan::Branch& tree, const Families& families,
-               const NameHistory& history);
+               const NameHistory& history, std::optional<Sequence> replayed_from = {});
   void on_news(Direction from, const base::Bytes& bytes);
 
   // For a call root. The first returns the family, which the others take.
@@ -83,7 +90,7 @@ class Register {
   // Each of these tells all nodes, unless that has been done.
   void close(CommunicatorId id) { tell(Ending{id}); }
   void close_with_siblings(CommunicatorId id);  // It must be listed.
-  void note_drop(CommunicatorId id, const Family::Drop& drop) { tell(Dropping{id, drop}); }
+  void note_drop(CommunicatorId id, const Family::Drop& drop);
   void on_checkpoint(const Checkpoint& checkpoint);
   bool has_been_heard() const;  // All nodes have every opening and drop that began here.
 
@@ -153,6 +160,7 @@ class Register {
   std::map<CommunicatorId, CommunicatorId> family_of_;
   std::map<Subject, Echo> echoes_;
   std::vector<News> unsent_;
+  std::map<CommunicatorId, Family::Drop> own_drops_;  // Those of this node's ranks.
   std::vector<CommunicatorId> unlisted_;
   std::set<std::string> names_taken_back_;
   std::set<CommunicatorId> outdated_;  // By what the last restore's checkpoint had stored.

@@ -3,17 +3,25 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/vfs.h>
 
 #include <cstring>
+#include <mutex>
 #include <vector>
 
 #include "base/checksum.hpp"
-#include "base/invariant.hpp"
 #include "os/descriptor.hpp"
 #include "os/huge_pages.hpp"
 
 namespace gridcast::os {
+
+// Bytes that are shelved one after another share one, since descriptors are scarce.
+struct Shelf::File {
+  Descriptor descriptor;
+  std::size_t size = 0;
+};
+
 namespace {
 
 constexpr std::size_t kBytesAtOnce = 4 << 20;
@@ -21,25 +29,29 @@ constexpr std::size_t kBytesOfAChecksum = 32 << 10;
 // With more than this waiting for files, the disk is too slow to count on.
 constexpr std::size_t kMostWaiting = 512 << 20;
 
-// Each is published before its bytes are left to a file.
-struct Checksums {
-  explicit Checksums(std::size_t size) : each(size / kBytesOfAChecksum + 1) {}
+constexpr std::size_t kLeastOfAFile = 64 << 20;
+constexpr std::size_t kShareOfALimit = 8;
+constexpr std::size_t kHeadroom = 64 << 20;
 
-  std::vector<std::uint64_t> each;
-  std::atomic<std::size_t> published = 0;
+// The first `size` bytes, which are no longer in memory.
+struct Filed {
+  std::mutex mutex;
+  std::size_t size = 0;
+  std::shared_ptr<Shelf::File> file;
+  std::size_t offset = 0;
+  std::vector<std::uint64_t> checksums;
 };
 
 struct Unmap {
   std::size_t size = 0;
-  std::shared_ptr<Checksums> checksums = std::make_shared<Checksums>(size);
+  std::shared_ptr<Filed> filed = std::make_shared<Filed>();
   std::shared_ptr<Shelf::Counts> counts;  // Once it is shelved.
   bool stays_in_memory = false;
-  std::size_t in_file = 0;
 
   void operator()(std::byte* start) const {
-    ::munmap(start, size);
+    if (filed->size < size) ::munmap(start + filed->size, size - filed->size);
     if (!counts) return;
-    counts->in_files -= in_file;
+    counts->in_files -= filed->size;
     (stays_in_memory ? counts->in_memory : counts->for_files) -= size;
   }
 };
@@ -54,9 +66,31 @@ void for_each_part(const std::weak_ptr<std::byte[]>& bytes, Visit visit) {
   }
 }
 
-void write_all(const Descriptor& file, std::span<const std::byte> bytes) {
-  while (!bytes.empty())
-    bytes = bytes.subspan(checked(::write(file.get(), bytes.data(), bytes.size()), "write"));
+void write_all(const Descriptor& file, std::span<const std::byte> bytes, std::size_t offset) {
+  for (std::size_t done = 0; done < bytes.size();) {
+    done += checked(
+        ::pwrite(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done)),
+        "write");
+  }
+}
+
+bool read_all(const Descriptor& file, std::span<std::byte> bytes, std::size_t offset) {
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t got =
+        ::pread(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
+    if (got > 0) {
+      done += got;
+    } else if (got == 0 || errno != EINTR) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::size_t limit_of(int resource) {
+  rlimit limit{};
+  checked(::getrlimit(static_cast<__rlimit_resource_t>(resource), &limit), "getrlimit");
+  return limit.rlim_cur;
 }
 
 Descriptor nameless_file(const std::filesystem::path& folder) {
@@ -71,14 +105,24 @@ std::filesystem::path Shelf::usual_folder() {
   return given != nullptr && *given != '\0' ? given : "/var/tmp";
 }
 
+Shelf::Shelf(std::size_t in_memory, Warn warn, std::filesystem::path folder)
+    : share_of_limit_(std::min(limit_of(RLIMIT_AS), limit_of(RLIMIT_DATA)) / kShareOfALimit),
+      most_in_memory_(std::min(in_memory, share_of_limit_ / 2)),
+      warn_(std::move(warn)),
+      folder_(std::move(folder)) {}
+
 Shelf::Bytes Shelf::allocate(std::size_t size) {
   Unmap unmap{size};
-  void* const start =
-      ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (start == MAP_FAILED) throw std::bad_alloc();
-  Bytes bytes(static_cast<std::byte*>(start), std::move(unmap));
+  const bool is_empty = counts_->in_memory == 0 && counts_->for_files == 0;
+  // What is kept must not take the last of the memory, for lack of which the process would die.
+  const std::size_t headroom = is_empty ? 0 : kHeadroom;
+  void* const room =
+      ::mmap(nullptr, headroom + size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (room == MAP_FAILED) throw std::bad_alloc();
+  if (headroom > 0) ::munmap(room, headroom);
+  Bytes bytes(static_cast<std::byte*>(room) + headroom, std::move(unmap));
   prefer_huge_pages({bytes.get(), size});
-  if (counts_->in_memory == 0 && counts_->for_files == 0) post([this] { look_at_disk(); });
+  if (is_empty) post([this] { look_at_disk(); });
   if (size < 2 * kBytesAtOnce) return bytes;
   post([weak = std::weak_ptr(bytes)] {
     for_each_part(weak, [](std::span<std::byte> part, std::size_t /*offset*/) {
@@ -97,11 +141,12 @@ void Shelf::shelve(const Bytes& bytes) {
 }
 
 std::size_t Shelf::room(std::size_t held, std::size_t memory) const {
+  memory = std::min(memory, share_of_limit_);
   if (!is_on_disk_) return memory;
   const std::size_t in_files = counts_->in_files;
   const std::size_t for_files = counts_->for_files;
   const std::size_t certain = memory + in_files;
-  if (for_files > in_files + kMostWaiting) return certain;
+  if (for_files > in_files + std::min(kMostWaiting, share_of_limit_)) return certain;
   // What is never shelved may take half of the memory that the shelf leaves.
   const std::size_t unshelved = held - std::min(held, counts_->in_memory + for_files);
   const std::size_t left = (memory - std::min(memory, most_in_memory_)) / 2;
@@ -121,25 +166,26 @@ void Shelf::look_at_disk() try {
   free_on_disk_ = 0;
 }
 
-// It is the copy that is checked, since a file's pages may be dropped and read again.
 bool Shelf::copy_out(const Bytes& bytes, std::size_t offset, std::span<std::byte> to) {
   const Unmap& mapping = *std::get_deleter<Unmap>(bytes);
+  Filed& filed = *mapping.filed;
+  const std::lock_guard lock(filed.mutex);
   std::vector<std::byte> whole;
-  while (!to.empty()) {
+  while (!to.empty() && offset < filed.size) {
     const std::size_t number = offset / kBytesOfAChecksum;
     const std::size_t start = number * kBytesOfAChecksum;
     const std::size_t size = std::min(kBytesOfAChecksum, mapping.size - start);
     const std::size_t wanted = std::min(start + size - offset, to.size());
     if (wanted < size) whole.resize(size);
     const std::span<std::byte> copy = wanted < size ? whole : to.first(size);
-    std::memcpy(copy.data(), bytes.get() + start, size);
-    const Checksums& checksums = *mapping.checksums;
-    if (number < checksums.published && base::checksum(copy) != checksums.each[number])
+    if (!read_all(filed.file->descriptor, copy, filed.offset + start) ||
+        base::checksum(copy) != filed.checksums[number])
       return false;
     if (wanted < size) std::memcpy(to.data(), &copy[offset - start], wanted);
     offset += wanted;
     to = to.subspan(wanted);
   }
+  if (!to.empty()) std::memcpy(to.data(), bytes.get() + offset, to.size());
   return true;
 }
 
@@ -153,27 +199,34 @@ void Shelf::post(std::function<void()> task) try {
 } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): no task is worth a wait.
 }
 
-// The bytes stay the same and at their address.
+// A file goes with the last of its bytes, so each has only a small share of them all.
 void Shelf::move_to_file(const std::weak_ptr<std::byte[]>& bytes) try {
-  const Descriptor file = nameless_file(folder_);
+  const std::size_t longest =
+      std::min(std::max(kLeastOfAFile, counts_->in_files / 16), limit_of(RLIMIT_FSIZE));
   for_each_part(bytes, [&](std::span<std::byte> part, std::size_t offset) {
-    Unmap& mapping = *std::get_deleter<Unmap>(bytes.lock());
-    Checksums& checksums = *mapping.checksums;
-    for (std::size_t at = 0; at < part.size(); at += kBytesOfAChecksum) {
-      checksums.each[(offset + at) / kBytesOfAChecksum] =
-          base::checksum(part.subspan(at, std::min(kBytesOfAChecksum, part.size() - at)));
-      ++checksums.published;
+    const Unmap& mapping = *std::get_deleter<Unmap>(bytes.lock());
+    Filed& filed = *mapping.filed;
+    if (offset == 0) {
+      if (mapping.size > limit_of(RLIMIT_FSIZE))
+        throw std::system_error(std::make_error_code(std::errc::file_too_large));
+      filed.checksums.resize(mapping.size / kBytesOfAChecksum + 1);
+      filed.file = latest_file_.lock();
+      if (!filed.file || filed.file->size + mapping.size > longest)
+        latest_file_ = filed.file = std::make_shared<File>(File{nameless_file(folder_)});
+      filed.offset = std::exchange(filed.file->size, filed.file->size + mapping.size);
     }
-    write_all(file, part);
-    const void* const mapped =
-        ::mmap(part.data(), part.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED,
-               file.get(), static_cast<off_t>(offset));
-    GRIDCAST_ASSERT(mapped == part.data());  // Otherwise the bytes may be gone.
-    mapping.in_file += part.size();
+    for (std::size_t at = 0; at < part.size(); at += kBytesOfAChecksum) {
+      filed.checksums[(offset + at) / kBytesOfAChecksum] =
+          base::checksum(part.subspan(at, std::min(kBytesOfAChecksum, part.size() - at)));
+    }
+    write_all(filed.file->descriptor, part, filed.offset + offset);
+    const std::lock_guard lock(filed.mutex);
+    ::munmap(part.data(), part.size());
+    filed.size += part.size();
     counts_->in_files += part.size();
   });
   look_at_disk();
-} catch (const std::system_error& error) {
+} catch (const std::exception& error) {
   free_on_disk_ = 0;
   if (warn_) std::exchange(warn_, {})("no file in " + folder_.string() + " (" + error.what() + ")");
 }

@@ -26,17 +26,27 @@ class RecordShelf {
     block->bytes = shelf_.allocate(size);
     return {block, block->bytes.get(), 0, size};
   }
+  // A packet that is still on its way may refer to the bytes, which must then stay for a while.
   void shelve(const fabric::Payload& whole) {
-    if (whole.size >= kShortestShelved) shelf_.shelve(bytes_of(whole));
+    if (whole.size >= kShortestShelved) due_.emplace_back(whole.block);
+    std::erase_if(due_, [this](const std::weak_ptr<const fabric::Block>& weak) {
+      const std::shared_ptr<const fabric::Block> block = weak.lock();
+      // Dropping a reference, unlike counting them, orders this after another thread's last read.
+      if (std::shared_ptr(block).use_count() > 3) return false;
+      if (block) shelf_.shelve(static_cast<const Shelved&>(*block).bytes);
+      return true;
+    });
   }
   static std::optional<fabric::Payload> read(const fabric::Payload& whole, std::size_t offset,
-                                             std::size_t size) {
+                                             std::size_t size) try {
     if (whole.size < kShortestShelved || os::Shelf::stays_in_memory(bytes_of(whole)))
       return whole.slice(offset, size);
     std::span<std::byte> writable;
     fabric::Payload copy = fabric::Payload::allocate(size, writable);
     if (!os::Shelf::copy_out(bytes_of(whole), offset, writable)) return std::nullopt;
     return copy;
+  } catch (const std::bad_alloc&) {
+    return std::nullopt;
   }
 
  private:
@@ -53,6 +63,7 @@ class RecordShelf {
 
   std::size_t most_without_files_;
   os::Shelf shelf_;
+  std::vector<std::weak_ptr<const fabric::Block>> due_;
 };
 
 }  // namespace gridcast::runtime

@@ -57,6 +57,12 @@ TEST_P(ReplaySchedules, GoBackOnlyForACauseAndKeepEveryPromise) {
   EXPECT_GE(replayed, 10);
 }
 
+TEST_P(ReplaySchedules, KeepTheirTeamsAndMissNoDeadline) {
+  const std::uint64_t first = kFirstTeamSchedule + GetParam() * 6;
+  for (std::uint64_t seed = first; seed < first + 6; ++seed)
+    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
+}
+
 // In the first two, a newcomer keeps more blocks for a later one than it had counted. In the rest,
 // one decision ends a move's replay and the era.
 TEST(ReplaySchedulesThatFailed, KeepEveryPromise) {

@@ -80,10 +80,28 @@ Outcome ReplayProgram::recover() {
     stage_.on_restored(outcome);
   }
   if (!outcome) return outcome;
+  has_sought_team_ = false;
+  if (model_.step == 0 || !script_.seeks_team_late) outcome = find_team();
+  if (!outcome) return outcome;
   if (script_.changes_state_after_restore) ++model_.restores;
   if (!script_.calls_after_restore) return outcome;
   const auto open = spell(script_.timesteps.front().calls.front());
   return lines_.computed(world_, model_.step, world_.run(open->call));
+}
+
+Outcome ReplayProgram::find_team() {
+  if (!script_.has_team || std::exchange(has_sought_team_, true)) return {};
+  team_ = world_.reopen("team");
+  if (team_) return {};
+  const Split made = world_.split("team", world_.rank() == script_.left_out ? -1 : 0);
+  team_ = made.communicator;
+  return made.outcome;
+}
+
+Outcome ReplayProgram::use_team() {
+  Outcome outcome = find_team();
+  if (outcome && team_ && !world_.reopen("team")) stage_.complain("the team has been closed");
+  return outcome && team_ ? team_->barrier() : outcome;
 }
 
 Outcome ReplayProgram::work() {
@@ -96,6 +114,7 @@ Outcome ReplayProgram::work() {
     outcome = make_calls(timestep);
     world_.set_deadline(std::nullopt);
     if (outcome && script_.rank_with_random_inputs) outcome = share_random_numbers();
+    if (outcome) outcome = find_team();
     if (outcome) outcome = spoil(timestep.spoiler);
     if (!outcome) return outcome;
     for (std::uint64_t& cell : model_.field) cell = sim::scramble(cell, model_.digest);
@@ -104,6 +123,7 @@ Outcome ReplayProgram::work() {
   lines_.offered(model_.step, state());
   Outcome saved = lines_.saved(model_.step, world_.save(state()));
   stage_.on_begun(model_.step, saved);
+  if (saved) saved = use_team();
   if (!saved) return saved;
   stage_.on_result(world_.rank(), base::checksum(std::as_bytes(std::span(model_.field))),
                    model_.restores);
@@ -169,13 +189,18 @@ Outcome ReplayProgram::make_calls(std::span<const TimestepCall> calls) {
   std::unique_ptr<OpenCall> left_open;
   Outcome outcome;
   for (const TimestepCall& drawn : calls) {
+    if (drawn.computing_before > 0s) stage_.sleep(drawn.computing_before);
+    if (drawn.is_fatal && world_.rank() == script_.doomed && stage_.dies_soon()) {
+      if (team_) team_->leave();
+      stage_.sleep(1s);
+    }
     std::unique_ptr<OpenCall> open = spell(drawn);
     if (drawn.way == Way::left_open && !left_open) {
       open->request = world_.start(open->call);
       left_open = std::move(open);
       continue;
     }
-    outcome = take_in(*open, make(*open, drawn.way));
+    outcome = take_in(*open, make(*open, drawn));
     if (!outcome) break;
   }
   if (!left_open) return outcome;
@@ -183,10 +208,15 @@ Outcome ReplayProgram::make_calls(std::span<const TimestepCall> calls) {
   return outcome ? take_in(*left_open, earlier) : outcome;
 }
 
-Outcome ReplayProgram::make(OpenCall& open, Way way) {
+Outcome ReplayProgram::make(OpenCall& open, const TimestepCall& drawn) {
+  const Way way = drawn.way;
   if (way == Way::blocking || way == Way::in_place) return world_.run(open.call);
   Request request = world_.start(open.call);
   if (way != Way::polled) return request.wait();
+  for (Duration left = drawn.computing_beside; left > 0s; left -= 50ms) {
+    stage_.sleep(50ms);
+    if (const std::optional<Outcome> outcome = request.test(); outcome && !*outcome) break;
+  }
   for (Duration pause = 100us;; pause = std::min<Duration>(2 * pause, 50ms)) {
     if (const std::optional<Outcome> outcome = request.test()) return *outcome;
     stage_.sleep(pause);

@@ -26,6 +26,7 @@ class ReplayProgram {
     // It has had one of the random rank's. One of a batch is provisional until the batch's end.
     virtual void on_random_number(int /*step*/, bool /*is_provisional*/) {}
     virtual void on_restored(const Outcome& /*outcome*/) {}
+    virtual bool dies_soon() { return false; }  // If so, it does.
     // `restores` must be the same on all ranks, though it depends on the faults.
     virtual void on_result(Rank rank, std::uint64_t digest, std::uint64_t restores) = 0;
   };
@@ -48,6 +49,8 @@ class ReplayProgram {
   RankState state();
   Model first_model() const;
   Outcome recover();
+  Outcome find_team();
+  Outcome use_team();
   Outcome work();
   Outcome begin_timestep(const DrawnTimestep& timestep);
   Outcome make_calls(const DrawnTimestep& timestep);
@@ -59,7 +62,7 @@ class ReplayProgram {
   Outcome share_random_numbers();
   std::uint64_t random_number() const;
   std::unique_ptr<OpenCall> spell(const TimestepCall& drawn) const;
-  Outcome make(OpenCall& open, TimestepCall::Way way);
+  Outcome make(OpenCall& open, const TimestepCall& drawn);
   Outcome take_in(const OpenCall& open, const Outcome& outcome);
 
   const ReplayScript& script_;
@@ -69,6 +72,8 @@ class ReplayProgram {
   Trader trader_;
   Model model_;
   std::optional<Communicator> row_;
+  std::optional<Communicator> team_;
+  bool has_sought_team_ = false;
   std::optional<std::pair<std::uint64_t, std::uint64_t>> batch_;  // What it has given and got.
   std::uint64_t shared_in_batch_ = 0;
 };

@@ -130,12 +130,25 @@ bool ReplaySaboteur::trouble(NodeId node) {
   }
 }
 
-bool ReplaySaboteur::strike(NodeId node, bool is_in_event) {
+bool ReplaySaboteur::condemn(NodeId node) {
   const auto status = simulation_.status(node);
   if (!status || !status->member || away_.contains(node) || !can_spare(node, cut_)) return false;
   away_.insert(node);
   causes_.note_keepers(node, status->replay.keepers, simulation_.now());
   causes_.on_struck(node);
+  return true;
+}
+
+bool ReplaySaboteur::kill_soon(NodeId node) {
+  if (!condemn(node)) return false;
+  ++verdict_.tally["struck.a_rank_that_unwinds"];
+  simulation_.after(2ms, [this, node] { simulation_.kill(node); });
+  simulation_.after(2s, [this, node] { restart(node); });
+  return true;
+}
+
+bool ReplaySaboteur::strike(NodeId node, bool is_in_event) {
+  if (!condemn(node)) return false;
   const std::size_t way = random_.below(10);
   if (way == 0) {
     ++verdict_.tally["faults.evicted_and_woken"];

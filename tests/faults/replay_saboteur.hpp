@@ -18,6 +18,7 @@ class ReplaySaboteur {
   // A node's process has ended without its rank, or the job has, and it is restarted no more.
   void on_ended(NodeId node);
   void on_finished() { has_finished_ = true; }
+  bool kill_soon(NodeId node);  // Its ranks have time to unwind. Returns false if it is needed.
   bool is_away(NodeId node) const { return away_.contains(node); }
 
  private:
@@ -30,6 +31,7 @@ class ReplaySaboteur {
   void spring(NodeId node, std::string_view moment);
   std::pair<std::string_view, std::vector<NodeId>> draw_victims(NodeId node);
   bool trouble(NodeId node);
+  bool condemn(NodeId node);
   bool strike(NodeId node, bool is_in_event);
   void restart(NodeId node);
   bool can_spare(std::optional<NodeId> node, std::optional<Link> link) const;

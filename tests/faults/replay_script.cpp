@@ -74,4 +74,27 @@ void ReplayScript::add_messages(std::uint64_t seed) {
   }
 }
 
+void ReplayScript::add_teams_and_leads(std::uint64_t seed, int ranks) {
+  sim::Random random(sim::scramble(seed, 3));
+  has_team = true;
+  seeks_team_late = random.percent(50);
+  doomed = random.between(0, ranks - 1);
+  if (random.percent(70)) left_out = random.percent(50) ? *doomed : random.between(0, ranks - 1);
+  deadline = 30s;
+  DrawnTimestep& timestep = timesteps[random.below(timesteps.size())];
+  if (random.percent(50)) {
+    timestep.batched_from = SIZE_MAX;
+    timestep.calls = {{.collective = allreduce,
+                       .count = 1,
+                       .way = TimestepCall::Way::polled,
+                       .computing_beside = 35s,
+                       .is_fatal = true},
+                      {.collective = allreduce, .count = 1}};
+  } else {
+    timestep.batched_from = 0;
+    timestep.calls.assign(8, {.collective = halo, .count = 1, .computing_before = 5s});
+    timestep.calls.back().is_fatal = true;
+  }
+}
+
 }  // namespace gridcast::faults

@@ -17,6 +17,9 @@ struct TimestepCall {
   bool is_custom = false;
   bool is_named = false;  // Of an exchange.
   Way way = Way::blocking;
+  Duration computing_before{};
+  Duration computing_beside{};  // It polls meanwhile.
+  bool is_fatal = false;        // The doomed rank dies before it, once.
 };
 
 // What keeps a timestep from being replayed.
@@ -43,6 +46,8 @@ struct ReplayScript {
                bool may_batch = true);
 
   void add_messages(std::uint64_t seed);  // To some timesteps, or to all.
+  // Adds a split, and a timestep that outlasts the deadline in which a rank unwinds and dies.
+  void add_teams_and_leads(std::uint64_t seed, int ranks);
 
   std::vector<DrawnTimestep> timesteps;
   // These three break the declaration, or put a newcomer at another place. None may be replayed.
@@ -53,6 +58,10 @@ struct ReplayScript {
   std::optional<Rank> rank_of_zeros;
   std::optional<Duration> deadline;
   Duration newcomers_delay{};  // Before its restore. It may be longer than the deadline.
+  bool has_team = false;       // It is reopened after each restore, or else split.
+  bool seeks_team_late = false;
+  std::optional<Rank> left_out;
+  std::optional<Rank> doomed;
 };
 
 }  // namespace gridcast::faults

@@ -6,6 +6,7 @@
 #include "cpu_limit.hpp"
 #include "replay_program.hpp"
 #include "replay_saboteur.hpp"
+#include "schedule.hpp"
 
 namespace gridcast::faults {
 namespace {
@@ -51,6 +52,8 @@ class ReplayTrial {
                 std::bind_front(&ReplayTrial::take_ranks_kept_on, this)),
         simulation_(setup_, [this](sim::Process& process) { play(process); }) {
     if (has_messages) script_.add_messages(seed);
+    if (seed - kFirstTeamSchedule < kFirstMessageSchedule - kFirstTeamSchedule)
+      script_.add_teams_and_leads(seed, setup_.ranks().size());
     if (has_faults) saboteur_.emplace(simulation_, setup_, causes_, verdict_);
     simulation_.observe([this](NodeId node, const Event& event) { on_event(node, event); });
   }
@@ -123,6 +126,10 @@ class ReplayTrial {
       if (counts()) trial_.causes_.on_random_number(step, is_provisional);
     }
     void on_restored(const Outcome& outcome) override { trial_.causes_.on_restored(outcome); }
+    bool dies_soon() override {
+      return trial_.saboteur_ && !std::exchange(trial_.has_had_doom_, true) &&
+             trial_.saboteur_->kill_soon(process_.id().node);
+    }
     void on_result(Rank rank, std::uint64_t digest, std::uint64_t restores) override {
       if (!counts() && trial_.results_.contains(rank)) return;
       trial_.results_[rank] = digest;
@@ -202,6 +209,7 @@ class ReplayTrial {
   std::map<Rank, std::uint64_t> results_;
   std::map<Rank, std::uint64_t> restores_;
   long lives_ = 0;
+  bool has_had_doom_ = false;
   std::multimap<NodeId, const Life*> living_;
   std::optional<ReplaySaboteur> saboteur_;
   sim::Simulation simulation_;

@@ -30,6 +30,8 @@ inline constexpr std::uint64_t kFirstLowerHalfSchedule = 9'900'000'000;
 inline constexpr std::uint64_t kFirstBatchSchedule = 12'000'000'000;
 // For as many from this one, the program's timesteps are replayable (replay_trial.hpp).
 inline constexpr std::uint64_t kFirstReplaySchedule = 13'000'000'000;
+// The second half of those have a split too, and survivors that get ahead under a deadline.
+inline constexpr std::uint64_t kFirstTeamSchedule = 13'500'000'000;
 // For as many from this one, ranks trade messages too. The seeds take turns at the first three
 // kinds, those with spares, with batches, and with replayable timesteps.
 inline constexpr std::uint64_t kFirstMessageSchedule = 14'000'000'000;
