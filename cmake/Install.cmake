@@ -9,6 +9,9 @@ install(FILES README.md CHANGELOG.md TYPE DOC)
 install(PROGRAMS tools/gridcast.sbatch tools/gridcast-resume.sbatch
         DESTINATION ${CMAKE_INSTALL_DATADIR}/gridcast)
 install(PROGRAMS tools/gridcast-prepare-mitgcm tools/gridcast-prepare-roms TYPE BIN)
+# Those two look for it there, wherever the prefix is moved.
+install(DIRECTORY tools/gridcast_prepare DESTINATION share/gridcast FILES_MATCHING PATTERN *.py
+        PATTERN __pycache__ EXCLUDE)
 install(FILES tools/gridcast@.service DESTINATION lib/systemd/system)
 gridcast_pkg_config(gridcast "Collectives for meshes and tori"
                     CFLAGS "-I\${includedir}" LIBS "-L\${libdir} -lgridcast")

@@ -142,6 +142,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Starting the drop-in's nodes late](decisions/starting-nodes-late.md)
 - [A libfabric provider beneath the site's MPI](decisions/provider.md)
 - [Starting MPI programs, and their attempts](decisions/starting-mpi-programs.md)
+- [Preparing a model's restarts without a guess](decisions/preparing-restarts.md)
 
 ### The launcher and the tools
 

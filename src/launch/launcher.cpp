@@ -429,6 +429,8 @@ class Launcher::Parts : private PlaceActions {
     rejoins_ = gossip_log_.came_back() && context_.any(&LauncherStatus::joined);
     if (rejoins_ && !job_.named) tell("this machine rejoins the running job");
     if (rejoins_) share_.note_first_map();
+    if (preparation_)
+      mpi_.value().check_end_with(preparation_->check_of_end(), gossip_log_.offer().value().run);
     if (!gossip_log_.came_back()) warn_of_few_spares();
     faults_.note_start();
     deliver();  // What is heard before the start is old, and the rest is news.

@@ -55,8 +55,29 @@ Rank MpiRanks::adapt(CommandLine& command, ProcessNumber process) {
   return rank;
 }
 
+void MpiRanks::check_end_with(std::string command, std::uint64_t run) {
+  check_of_end_ = std::move(command);
+  named_run_ = run;
+}
+
+std::optional<int> MpiRanks::begin_check(const ProcessInfo& process, const Exit& exit) {
+  if (process.rank != 0 || exit.status() != 0 || check_of_end_.empty()) return std::nullopt;
+  // The model may have saved and stopped, as it was asked to.
+  if (mailbox_.read(bootstrap::Mailbox::kStopAtCheckpoint)) return std::nullopt;
+  return check_.emplace(io_, check_of_end_, named_run_).group();
+}
+
+bool MpiRanks::has_checked(bool is_job_ending) {
+  if (check_) checked_ = check_->collect_exit();
+  if (checked_ || is_job_ending) check_.reset();
+  return !check_;
+}
+
 void MpiRanks::judge(const ProcessInfo& process, Exit& exit, bool is_job_ending) const {
   using Kind = bootstrap::StopOrder::Kind;
+  const bool is_unconfirmed = process.rank == 0 && exit.status() == 0 && !check_of_end_.empty() &&
+                              (!checked_ || checked_->status() != 0);
+  if (is_unconfirmed && is_job_ending) exit.expected = true;
   if (process.rank == ProcessInfo::kNoRank || is_job_ending) return;
   // A scheduler's warning may have reached the rank before the launcher has passed it on.
   if (mailbox_.read(bootstrap::Mailbox::kStopAtCheckpoint)) {
@@ -72,6 +93,9 @@ void MpiRanks::judge(const ProcessInfo& process, Exit& exit, bool is_job_ending)
     how = stage == MpiStage::initialized
               ? "exited without calling MPI_Finalize"
               : fmt::format("exited without calling {}'s MPI_Init", name_of(job_.mpi));
+  } else if (is_unconfirmed) {
+    exit.code = 1;
+    how = "exited with code 0, but the model has not made its last step";
   }
   if (exit.status() == 0) return;
   const bool was_killed = exit.status() == Exit{.signal = SIGKILL}.status();

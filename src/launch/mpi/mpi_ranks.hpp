@@ -7,6 +7,7 @@
 
 #include "bootstrap/mailbox.hpp"
 #include "launch/layout.hpp"
+#include "launch/mpi/preparation.hpp"
 #include "launch/mpi/start_server.hpp"
 
 namespace gridcast::launch {
@@ -21,6 +22,11 @@ class MpiRanks {
 
   // Makes the program's command that of this process, and returns its rank, or kNoRank.
   Rank adapt(CommandLine& command, ProcessNumber process);
+  // Rank 0's success then counts only once this command has succeeded too (preparation.hpp).
+  void check_end_with(std::string command, std::uint64_t run);
+  // Returns the check's process group, if this end has to wait for it.
+  std::optional<int> begin_check(const ProcessInfo& process, const Exit& exit);
+  bool has_checked(bool is_job_ending);
   // Ends the job unless the process was a spare or has done well. A rank that exits with 0 before
   // MPI_Finalize gets the code 1.
   void judge(const ProcessInfo& process, Exit& exit, bool is_job_ending) const;
@@ -35,6 +41,10 @@ class MpiRanks {
   std::map<ProcessNumber, Rank> unstarted_;
   std::vector<Rank> ranks_;  // This machine's, ascending.
   std::unique_ptr<StartServer> server_;
+  std::string check_of_end_;
+  std::uint64_t named_run_ = 0;
+  std::optional<Preparation> check_;
+  std::optional<Exit> checked_;
 };
 
 }  // namespace gridcast::launch

@@ -18,6 +18,11 @@ Preparation::Preparation(asio::io_context& io, const std::string& command, std::
                 [](OutputStream) { return true; }}) {}
 
 void Preparation::take(OutputStream stream, std::string_view line) {
+  constexpr std::string_view kAsksForCheck = "check the end with: ";
+  if (line.starts_with(kAsksForCheck)) {
+    check_of_end_ = line.substr(kAsksForCheck.size());
+    return;
+  }
   if (stream == OutputStream::out) last_line_ = line;
   fmt::print(stderr, "[prepare] {}\n", line);
 }

@@ -34,18 +34,26 @@ void take_notes_of_the_jobs_end(const bootstrap::Mailbox& mailbox, ProcessNumber
 }  // namespace
 
 // Another launcher that has ranks of this node may strike first, and the library then kills these.
-// So that end counts only once this launcher's own strike would have come.
+// So that end counts only once this launcher's own strike would have come. The success of an
+// MPI program's rank 0 may have to wait for a check.
 std::optional<Exit> LocalProcesses::collect(const Node& node, Slot& slot) const {
   if (!slot.child) return std::nullopt;
   const Time now = std::chrono::steady_clock::now();
   if (!slot.held_until) {
     std::optional<Exit> exit = slot.child->collect(ending_);
+    if (!exit) return exit;
     const bool may_be_asked_for = expects_kills_ && node.slots.size() < ranks_.per_node();
-    if (!exit || !was_killed(*exit) || !may_be_asked_for) return exit;
+    const std::optional<int> check =
+        mpi_ != nullptr && !ending_ ? mpi_->begin_check(slot.process, *exit) : std::nullopt;
+    if (check) scratch_.tie_group(slot.group, *check);
+    if (!check && !(was_killed(*exit) && may_be_asked_for)) return exit;
     slot.held = *exit;
-    slot.held_until = now + kLongestLagOfAStrike;
+    slot.held_until = check ? kNever : now + kLongestLagOfAStrike;
   }
-  if (!slot.doomed && !ending_ && now < *slot.held_until) return std::nullopt;
+  const bool is_held = *slot.held_until == kNever
+                           ? !mpi_->has_checked(ending_)
+                           : !slot.doomed && !ending_ && now < *slot.held_until;
+  if (is_held) return std::nullopt;
   slot.held_until.reset();
   return slot.held;
 }

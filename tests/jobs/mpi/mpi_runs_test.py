@@ -252,6 +252,26 @@ class ANamedMpiRun(MpiTest):
         self.assertIn("2 attempts in a row gained no step", output)
         self.assertEqual(output.count("rank 1 of 4 begins"), 2)
 
+    def test_has_not_finished_until_the_check_that_its_prepare_names_succeeds(self) -> None:
+        self.end_at(15)
+        self.create(2, "--attempts", 1, prepare=f"echo 'check the end with: test -e restart-20-0'; {PREPARE}")
+        for code, news in ((1, "rank 0 exited with code 0, but the model has not made its last step"),
+                           (0, "run sea has finished")):
+            self.resume(range(2))
+            for process in self.running.values():
+                self.assertIn(news, self.assertEnds(process, code))
+            self.end_at(20)
+
+    def test_has_not_finished_if_it_is_stopped_during_that_check(self) -> None:
+        self.end_at(5)
+        self.create(1, prepare=f"echo 'check the end with: test -e ok || (echo checks; sleep 600)'; {PREPARE}")
+        self.resume([0])
+        self.running[0].must_say("[prepare] checks")
+        self.assertEnds(self.spawn(GRIDCAST, "stop", "--at-checkpoint", "state-0"))
+        self.assertEnds(self.running[0], SAVED)
+        (self.folder / "ok").touch()
+        self.assertIn("begins from step 0", self.assertEnds(self.command("resume", 0)))
+
     def test_starts_no_rank_if_its_prepare_fails_or_prints_no_step(self) -> None:
         self.create(2, "--attempts", 2, prepare="test -e tried && echo ready || { touch tried; exit 3; }")
         self.resume(range(2))

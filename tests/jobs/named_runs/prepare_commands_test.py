@@ -192,24 +192,6 @@ class PreparingRoms(PrepareTest):
         os.truncate(self.folder / "rst.nc", 20)
         self.assertEqual(self.step_by("roms", "roms.in"), 0)
 
-    def test_trusts_no_overwritten_netcdf_4_record_after_it_was_killed_itself(self) -> None:
-        script = """if True:
-            import os, runpy, sys
-            replace = os.replace
-            os.replace = lambda *files: (replace(*files), os._exit(9))
-            del sys.argv[0]
-            runpy.run_path(sys.argv[0], run_name="__main__")"""
-        self.write("rst.nc", 10, 20, kind="netCDF-4")
-        self.assertEnds(self.spawn(sys.executable, "-c", script, SOURCE / "tools/gridcast-prepare-roms", "roms.in"), 9)
-        self.assertEqual(self.step_by("roms", "roms.in"), 0)
-
-    def test_trusts_netcdf_4_only_if_no_record_is_overwritten(self) -> None:
-        self.write("rst.nc", 10, 20, kind="netCDF-4")
-        self.assertEqual(self.step_by("roms", "roms.in"), 0)
-        self.assertEqual(self.settings("roms.in")["LcycleRST"], "F")
-        self.write("rst.nc", 10, 20, 30, kind="netCDF-4")
-        self.assertEqual(self.step_by("roms", "roms.in"), 20)
-
     def test_refuses_nested_grids(self) -> None:
         (self.folder / "roms.in").write_text(ROMS_IN.replace("rst.nc", "rst.nc \\\n nest.nc"))
         self.assertIn("nested grids", self.run_command("roms", "roms.in").stderr)
