@@ -14,10 +14,16 @@ function(gridcast_drop_in host package)
   target_compile_definitions(PkgConfig::${host} INTERFACE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
 
   add_library(gridcast_${host} SHARED ${sources})
+  # It takes only the host's headers. See host_library.hpp.
+  target_include_directories(gridcast_${host} SYSTEM PRIVATE ${${host}_INCLUDE_DIRS})
+  target_compile_definitions(gridcast_${host} PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(gridcast_${host}
-    PRIVATE gridcast PkgConfig::${host} compiled_fmt Threads::Threads ${CMAKE_DL_LIBS})
+    PRIVATE gridcast compiled_fmt Threads::Threads ${CMAKE_DL_LIBS})
+  if(NOT GRIDCAST_SANITIZE)
+    target_link_options(gridcast_${host} PRIVATE LINKER:--no-undefined)
+  endif()
   gridcast_precompiled(standard gridcast_${host})
-  # With a RUNPATH, the search for the host would pass over the program's RPATH, such as conda's.
+  # With a RUNPATH, the search for libstdc++ would pass over the program's RPATH, such as conda's.
   target_link_options(gridcast_${host} PRIVATE LINKER:--version-script=${exports},--disable-new-dtags)
   set_target_properties(gridcast_${host} PROPERTIES EXPORT_NAME ${host} LINK_DEPENDS ${exports})
   install(TARGETS gridcast_${host} EXPORT gridcast)

@@ -16,19 +16,19 @@ class Message {
     constexpr int kRun = 1 << 30;
     constexpr MPI_Aint kShift = 8;
     std::array types = {of, of};
-    if (many >= kRun) PMPI_Type_contiguous(kRun, of, types.data());
+    if (many >= kRun) GRIDCAST_HOST(Type_contiguous)(kRun, of, types.data());
     std::array lengths = {int(many / kRun), int(many % kRun)};
     std::array offsets = {-kShift, MPI_Aint((many - lengths[1]) * Datatype(of).extent - kShift)};
-    PMPI_Type_create_struct(2, lengths.data(), offsets.data(), types.data(), &type);
-    PMPI_Type_commit(&type);
-    if (many >= kRun) PMPI_Type_free(types.data());
+    GRIDCAST_HOST(Type_create_struct)(2, lengths.data(), offsets.data(), types.data(), &type);
+    GRIDCAST_HOST(Type_commit)(&type);
+    if (many >= kRun) GRIDCAST_HOST(Type_free)(types.data());
     start = reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(at) + kShift);
     count = 1;
     made_ = true;
   }
   Message(const Message&) = delete;
   ~Message() {
-    if (made_) PMPI_Type_free(&type);
+    if (made_) GRIDCAST_HOST(Type_free)(&type);
   }
 
   void* start;
@@ -51,14 +51,14 @@ int send_to_self(const Message& from, const Message& to) {
 
 int pack(const Message& from, const Message& to) {
   int position = 0;
-  return PMPI_Pack(from.start, from.count, from.type, to.start, to.count, &position,
-                   private_self());
+  return GRIDCAST_HOST(Pack)(from.start, from.count, from.type, to.start, to.count, &position,
+                             private_self());
 }
 
 int unpack(const Message& from, const Message& to) {
   int position = 0;
-  return PMPI_Unpack(from.start, from.count, &position, to.start, to.count, to.type,
-                     private_self());
+  return GRIDCAST_HOST(Unpack)(from.start, from.count, &position, to.start, to.count, to.type,
+                               private_self());
 }
 
 }  // namespace

@@ -12,17 +12,17 @@ ByNode::ByNode(MPI_Comm comm) {
   const BlockingCall blocking;
   const auto split = [&](int colour, MPI_Comm& part) {
     if (code_ == MPI_SUCCESS) code_ = GRIDCAST_HOST(Comm_split)(comm, colour, 0, &part);
-    if (part != MPI_COMM_NULL) PMPI_Comm_set_errhandler(part, MPI_ERRORS_RETURN);
+    if (part != MPI_COMM_NULL) GRIDCAST_HOST(Comm_set_errhandler)(part, MPI_ERRORS_RETURN);
   };
   split(world_rank() / rule().grid().ranks_per_node, node_);
   int place = 0;
-  if (node_ != MPI_COMM_NULL) PMPI_Comm_rank(node_, &place);
+  if (node_ != MPI_COMM_NULL) GRIDCAST_HOST(Comm_rank)(node_, &place);
   split(place == 0 ? 0 : MPI_UNDEFINED, firsts_);
 }
 
 ByNode::~ByNode() {
   int is_finalized = 0;
-  PMPI_Finalized(&is_finalized);
+  GRIDCAST_HOST(Finalized)(&is_finalized);
   for (MPI_Comm* const part : {&node_, &firsts_}) {
     if (*part != MPI_COMM_NULL && is_finalized == 0) GRIDCAST_HOST(Comm_free)(part);
   }

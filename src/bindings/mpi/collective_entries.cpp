@@ -116,7 +116,7 @@ int route(const Offer& offer, Host host, Take take, MPI_Comm comm, Arguments... 
     twin->count_call_left_to_host();
     if (const std::optional<int> code = run_by_node(offer, *twin, arguments...)) {
       counted.pass_on("too short to take, so done node by node");
-      if (*code != MPI_SUCCESS) PMPI_Comm_call_errhandler(comm, *code);
+      if (*code != MPI_SUCCESS) GRIDCAST_HOST(Comm_call_errhandler)(comm, *code);
       return *code;
     }
   }

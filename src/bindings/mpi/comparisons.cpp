@@ -16,7 +16,7 @@ constexpr std::chrono::seconds kWaitBeforeAsking(1);
 // Each member asks only the next. If some wait and the rest finalize, one of them still hears.
 int next_member(MPI_Comm comm) {
   int rank = 0;
-  PMPI_Comm_rank(comm, &rank);
+  GRIDCAST_HOST(Comm_rank)(comm, &rank);
   const std::vector<int> members = world_ranks(comm);
   return members[(rank + 1) % members.size()];
 }

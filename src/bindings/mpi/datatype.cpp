@@ -15,9 +15,10 @@ using Length = int;
 struct Envelope {
   explicit Envelope(MPI_Datatype type) {
 #if MPI_VERSION >= 4
-    PMPI_Type_get_envelope_c(type, &integers, &addresses, &large_counts, &types, &combiner);
+    GRIDCAST_HOST(Type_get_envelope_c)
+    (type, &integers, &addresses, &large_counts, &types, &combiner);
 #else
-    PMPI_Type_get_envelope(type, &integers, &addresses, &types, &combiner);
+    GRIDCAST_HOST(Type_get_envelope)(type, &integers, &addresses, &types, &combiner);
 #endif
   }
 
@@ -37,20 +38,21 @@ struct Parts {
     std::vector<MPI_Aint> addresses(envelope.addresses);
 #if MPI_VERSION >= 4
     std::vector<MPI_Count> counts(envelope.large_counts);
-    PMPI_Type_get_contents_c(type, envelope.integers, envelope.addresses, envelope.large_counts,
-                             envelope.types, integers.data(), addresses.data(), counts.data(),
-                             types.data());
+    GRIDCAST_HOST(Type_get_contents_c)
+    (type, envelope.integers, envelope.addresses, envelope.large_counts, envelope.types,
+     integers.data(), addresses.data(), counts.data(), types.data());
     if (!counts.empty()) numbers = std::move(counts);
 #else
-    PMPI_Type_get_contents(type, envelope.integers, envelope.addresses, envelope.types,
-                           integers.data(), addresses.data(), types.data());
+    GRIDCAST_HOST(Type_get_contents)
+    (type, envelope.integers, envelope.addresses, envelope.types, integers.data(), addresses.data(),
+     types.data());
 #endif
     if (numbers.empty()) numbers.assign(integers.begin(), integers.end());
   }
   Parts(const Parts&) = delete;
   ~Parts() {
     for (MPI_Datatype& type : types) {
-      if (!Envelope(type).predefined()) PMPI_Type_free(&type);
+      if (!Envelope(type).predefined()) GRIDCAST_HOST(Type_free)(&type);
     }
   }
 
@@ -63,15 +65,15 @@ struct Parts {
 std::size_t bytes_in(MPI_Count count, MPI_Datatype type) {
   if (count <= 0 || type == MPI_DATATYPE_NULL || type == MPI_Datatype{}) return 0;
   MPI_Count size = 0;
-  PMPI_Type_size_x(type, &size);
+  GRIDCAST_HOST(Type_size_x)(type, &size);
   return std::size_t(count) * std::size_t(size);
 }
 
 Datatype::Datatype(MPI_Datatype type) : handle(type) {
   require(type != MPI_DATATYPE_NULL && type != MPI_Datatype{}, "a datatype is null");
   MPI_Count lower_bound = 0;
-  PMPI_Type_size_x(type, &size);
-  PMPI_Type_get_extent_x(type, &lower_bound, &extent);
+  GRIDCAST_HOST(Type_size_x)(type, &size);
+  GRIDCAST_HOST(Type_get_extent_x)(type, &lower_bound, &extent);
 }
 
 std::size_t Datatype::bytes(MPI_Count count) const {

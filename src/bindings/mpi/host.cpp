@@ -19,21 +19,22 @@ int code_saying(const std::string& text) {
   static const int code = [] {
     int error_class = 0;
     int added = 0;
-    PMPI_Add_error_class(&error_class);
-    PMPI_Add_error_code(error_class, &added);
+    GRIDCAST_HOST(Add_error_class)(&error_class);
+    GRIDCAST_HOST(Add_error_code)(error_class, &added);
     return added;
   }();
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
-  PMPI_Add_error_string(code, ("gridcast: " + text).substr(0, MPI_MAX_ERROR_STRING - 1).c_str());
+  GRIDCAST_HOST(Add_error_string)
+  (code, ("gridcast: " + text).substr(0, MPI_MAX_ERROR_STRING - 1).c_str());
   return code;
 }
 
 bool errors_are_fatal(MPI_Comm comm) {
   MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
-  if (PMPI_Comm_get_errhandler(comm, &handler) != MPI_SUCCESS) return false;
+  if (GRIDCAST_HOST(Comm_get_errhandler)(comm, &handler) != MPI_SUCCESS) return false;
   const bool is_fatal = handler == MPI_ERRORS_ARE_FATAL;
-  PMPI_Errhandler_free(&handler);
+  GRIDCAST_HOST(Errhandler_free)(&handler);
   return is_fatal;
 }
 
@@ -52,7 +53,7 @@ int code_of_current_exception(MPI_Comm comm) {
 MPI_Comm private_copy_of(MPI_Comm comm) {
   MPI_Comm made = MPI_COMM_NULL;
   GRIDCAST_HOST(Comm_dup)(comm, &made);
-  PMPI_Comm_set_errhandler(made, MPI_ERRORS_RETURN);
+  GRIDCAST_HOST(Comm_set_errhandler)(made, MPI_ERRORS_RETURN);
   return made;
 }
 
@@ -82,26 +83,23 @@ void die_of_current_exception() noexcept {
 
 int raise_current_exception(MPI_Comm comm) {
   const int code = code_of_current_exception(comm);
-  PMPI_Comm_call_errhandler(comm, code);
+  GRIDCAST_HOST(Comm_call_errhandler)(comm, code);
   return code;
 }
 
-std::string_view host_library() {
-  Dl_info host{};
-  return dladdr(dlsym(RTLD_NEXT, "PMPI_Init"), &host) != 0 ? host.dli_fname : "";
-}
+std::string_view host_library() { return host_file()->l_name; }
 
 std::string host_version() {
   std::string version(1 << 16, '\0');  // The hosts disagree on how long it may be.
   int length = 0;
-  PMPI_Get_library_version(version.data(), &length);
+  GRIDCAST_HOST(Get_library_version)(version.data(), &length);
   return version;
 }
 
 std::string host_error(int code) {
   std::string text(MPI_MAX_ERROR_STRING, '\0');
   int length = 0;
-  PMPI_Error_string(code, text.data(), &length);
+  GRIDCAST_HOST(Error_string)(code, text.data(), &length);
   return text.substr(0, length);
 }
 
@@ -117,34 +115,34 @@ MPI_Comm private_self() {
 
 int world_rank() {
   int rank = 0;
-  PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  GRIDCAST_HOST(Comm_rank)(MPI_COMM_WORLD, &rank);
   return rank;
 }
 
 int world_size() {
   int size = 0;
-  PMPI_Comm_size(MPI_COMM_WORLD, &size);
+  GRIDCAST_HOST(Comm_size)(MPI_COMM_WORLD, &size);
   return size;
 }
 
 std::vector<int> world_ranks_of_group(MPI_Group group) {
   int size = 0;
-  PMPI_Group_size(group, &size);
+  GRIDCAST_HOST(Group_size)(group, &size);
   std::vector<int> members(size);
   std::iota(members.begin(), members.end(), 0);
   MPI_Group world = MPI_GROUP_NULL;
-  PMPI_Comm_group(MPI_COMM_WORLD, &world);
+  GRIDCAST_HOST(Comm_group)(MPI_COMM_WORLD, &world);
   std::vector<int> ranks(size);
-  PMPI_Group_translate_ranks(group, size, members.data(), world, ranks.data());
-  PMPI_Group_free(&world);
+  GRIDCAST_HOST(Group_translate_ranks)(group, size, members.data(), world, ranks.data());
+  GRIDCAST_HOST(Group_free)(&world);
   return ranks;
 }
 
 std::vector<int> world_ranks(MPI_Comm comm) {
   MPI_Group group = MPI_GROUP_NULL;
-  PMPI_Comm_group(comm, &group);
+  GRIDCAST_HOST(Comm_group)(comm, &group);
   std::vector<int> ranks = world_ranks_of_group(group);
-  PMPI_Group_free(&group);
+  GRIDCAST_HOST(Group_free)(&group);
   return ranks;
 }
 

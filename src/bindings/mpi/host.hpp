@@ -19,15 +19,17 @@
 #include <string>
 #include <vector>
 
+#include "host_library.hpp"
 #include "programs_layer.hpp"
 
-// The host's own function. Those that the drop-in does not define are called by their plain names.
-#define GRIDCAST_HOST(function)                                                            \
-  [] {                                                                                     \
-    static auto* const next =                                                              \
-        reinterpret_cast<decltype(&PMPI_##function)>(dlsym(RTLD_NEXT, "PMPI_" #function)); \
-    return next;                                                                           \
-  }()
+// The host's own function. The linker knows none of the host's names.
+#define GRIDCAST_HOST(function) \
+  gridcast::mpi::kept<decltype(&PMPI_##function), gridcast::mpi::host_function, "PMPI_" #function>()
+
+// Open MPI's handles, such as MPI_INT, are the addresses of its variables.
+#undef OMPI_PREDEFINED_GLOBAL
+#define OMPI_PREDEFINED_GLOBAL(type, variable) \
+  (gridcast::mpi::kept<type, gridcast::mpi::host_variable, #variable>())
 
 // Defines MPI_function, and begins the definition of PMPI_function. The first is a template's
 // friend, which spares listing its parameters. A friend is compiled only if something names it.
@@ -103,6 +105,15 @@ std::string host_error(int code);
 
 // Gives the exception in flight to the error handler of `comm`, and returns its code.
 int raise_current_exception(MPI_Comm comm);
+
+// As MPI_COMM_DUP_FN or MPI_COMM_NULL_COPY_FN, which the linker would look for.
+template <bool kCopies>
+int copy_attribute(MPI_Comm /*comm*/, int /*keyval*/, void* /*state*/, void* value, void* copy,
+                   int* is_copied) {
+  if (kCopies) *static_cast<void**>(copy) = value;
+  *is_copied = kCopies ? 1 : 0;
+  return MPI_SUCCESS;
+}
 
 // The drop-in's own duplicates, which are first used in MPI_Init if they ever are. The world's is
 // made only for a summary or a split node, since that sends messages (see launcher_exchange.hpp).

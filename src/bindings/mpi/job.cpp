@@ -51,7 +51,7 @@ void await_finalize(Job& job) {
   const std::future<void> told = job.may_leave.get_future();
   for (int finalized = 0; told.wait_for(finalized ? 0s : 1s) != std::future_status::ready;) {
     if (finalized != 0) return close_twins();
-    if (kForOpenMpi) PMPI_Finalized(&finalized);
+    if (kForOpenMpi) GRIDCAST_HOST(Finalized)(&finalized);
     compare_steps(job.running.value().world);
   }
 }

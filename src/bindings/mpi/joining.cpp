@@ -104,7 +104,7 @@ void say_how_calls_will_run(const Preview& settings) {
 
 bool spawned() {
   MPI_Comm parent = MPI_COMM_NULL;
-  PMPI_Comm_get_parent(&parent);
+  GRIDCAST_HOST(Comm_get_parent)(&parent);
   return parent != MPI_COMM_NULL;
 }
 
@@ -114,7 +114,7 @@ bool spawned() {
   fmt::print(stderr, "gridcast: {}\n", reason);
   // MPICH's launcher drops what it has not forwarded yet when it is told to abort.
   std::this_thread::sleep_for(std::chrono::milliseconds(500));
-  PMPI_Abort(MPI_COMM_WORLD, kBadInput);
+  GRIDCAST_HOST(Abort)(MPI_COMM_WORLD, kBadInput);
   std::_Exit(kBadInput);
 }
 

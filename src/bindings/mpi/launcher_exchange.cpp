@@ -117,7 +117,7 @@ bool has_the_flaw_and_a_way_round() {
 #if defined(MPICH_NUMVERSION) && MPICH_NUMVERSION < 40200000
   std::string build(MPI_MAX_LIBRARY_VERSION_STRING, '\0');
   int length = 0;
-  PMPI_Get_library_version(build.data(), &length);
+  GRIDCAST_HOST(Get_library_version)(build.data(), &length);
   const auto has = [&](const char* words) { return build.find(words) != std::string::npos; };
   const bool may_speak_another =
       MPICH_NUMVERSION >= 40100000 && std::getenv("MPIR_CVAR_PMI_VERSION") != nullptr;

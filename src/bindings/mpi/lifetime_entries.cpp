@@ -70,8 +70,8 @@ int initialize(Host host, Arguments... arguments) {
   note_this_process_is_the_rank();
   join_through_host();
   int keyval = MPI_KEYVAL_INVALID;
-  GRIDCAST_HOST(Comm_create_keyval)(MPI_COMM_NULL_COPY_FN, last_callback, &keyval, nullptr);
-  PMPI_Comm_set_attr(MPI_COMM_SELF, keyval, nullptr);
+  GRIDCAST_HOST(Comm_create_keyval)(copy_attribute<false>, last_callback, &keyval, nullptr);
+  GRIDCAST_HOST(Comm_set_attr)(MPI_COMM_SELF, keyval, nullptr);
   return MPI_SUCCESS;
 }
 
@@ -133,7 +133,7 @@ GRIDCAST_ENTRY(Session_finalize)(MPI_Session* session) {
 // stops at a callback that fails, and MPI_Finalize goes on without having run ours.
 extern "C" GRIDCAST_API int ompi_attr_delete_all(int kind, void* object, void* attributes) {
   static auto* const next =
-      reinterpret_cast<decltype(&ompi_attr_delete_all)>(dlsym(RTLD_NEXT, __func__));
+      reinterpret_cast<decltype(&ompi_attr_delete_all)>(host_function(__func__));
   const int code = next(kind, object, attributes);
   if (object == MPI_COMM_SELF) end_service();
   if (code != MPI_SUCCESS && !in_forked_child())

@@ -21,15 +21,15 @@ int make_request(const void* data, std::size_t count, MPI_Datatype type, int to,
                  MPI_Comm comm, MPI_Request* request) {
   MPI_Aint first = 0;
   MPI_Aint span = 0;
-  PMPI_Type_get_true_extent(type, &first, &span);
+  GRIDCAST_HOST(Type_get_true_extent)(type, &first, &span);
   if (first == 0 || span <= 0) return hosts_own(data, count, type, to, tag, mode, comm, request);
   const MPI_Aint back = -first;
   MPI_Datatype shifted = MPI_DATATYPE_NULL;
-  PMPI_Type_create_hindexed_block(1, 1, &back, type, &shifted);
-  PMPI_Type_commit(&shifted);
+  GRIDCAST_HOST(Type_create_hindexed_block)(1, 1, &back, type, &shifted);
+  GRIDCAST_HOST(Type_commit)(&shifted);
   const int code = hosts_own(static_cast<const std::byte*>(data) + first, count, shifted, to, tag,
                              mode, comm, request);
-  PMPI_Type_free(&shifted);  // The request keeps it.
+  GRIDCAST_HOST(Type_free)(&shifted);  // The request keeps it.
   return code;
 }
 
@@ -48,7 +48,7 @@ int receive_and_unpack(void* room, int count, MPI_Datatype type, MPI_Message* me
   int size = static_cast<int>(packed.size());
   const int code = GRIDCAST_HOST(Mrecv)(packed.data(), size, MPI_PACKED, message, status);
   if (code != MPI_SUCCESS) return code;
-  PMPI_Get_count(status, MPI_PACKED, &size);
+  GRIDCAST_HOST(Get_count)(status, MPI_PACKED, &size);
   PackedBuffer output(room, {{0, static_cast<std::size_t>(size)}}, Datatype(type));
   std::copy_n(packed.begin(), size, output.room().begin());
   output.deliver();
@@ -65,8 +65,9 @@ int make_completed_request(const MPI_Status& status, MPI_Request* request) {
     return MPI_SUCCESS;
   };
   const auto cancel = [](void* /*kept*/, int /*is_complete*/) { return MPI_SUCCESS; };
-  const int code = PMPI_Grequest_start(query, free, cancel, new MPI_Status(status), request);
-  return code == MPI_SUCCESS ? PMPI_Grequest_complete(*request) : code;
+  const int code =
+      GRIDCAST_HOST(Grequest_start)(query, free, cancel, new MPI_Status(status), request);
+  return code == MPI_SUCCESS ? GRIDCAST_HOST(Grequest_complete)(*request) : code;
 }
 
 // A request begins with a pointer to its class, and that with its name, unless Open MPI was built

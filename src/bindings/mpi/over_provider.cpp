@@ -24,9 +24,7 @@ void require_host_with_libfabric() {
   const std::size_t device = version.find("ch4:");
   if (device != std::string::npos && version.find("ofi", device) < version.find('\n', device))
     return;
-  fmt::print(stderr,
-             "gridcast: --mpi mpich needs an MPICH with `ch4:ofi`, and {} has none. If the program "
-             "loads another one as it runs, as Python does, name that library in LD_PRELOAD\n",
+  fmt::print(stderr, "gridcast: --mpi mpich needs an MPICH with `ch4:ofi`, and {} has none\n",
              host_library());
   gridcast::abort(kBadInput);
 }
@@ -38,7 +36,7 @@ void find_provider() {
   }
   if (the_rank != nullptr) {
     int level = 0;
-    PMPI_Query_thread(&level);
+    GRIDCAST_HOST(Query_thread)(&level);
     return the_rank->sleep_while(BlockingCall::is_open, level == MPI_THREAD_MULTIPLE);
   }
   if (!is_meant_for_provider()) return;

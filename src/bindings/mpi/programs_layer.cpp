@@ -7,15 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "host_library.hpp"
+
 namespace gridcast::mpi {
 namespace {
-
-const link_map* file_of(const void* function) {
-  Dl_info place{};
-  void* file = nullptr;
-  return ::dladdr1(function, &place, &file, RTLD_DL_LINKMAP) != 0 ? static_cast<link_map*>(file)
-                                                                  : nullptr;
-}
 
 // NOLINTBEGIN(performance-no-int-to-ptr)
 int add_needs(dl_phdr_info* file, std::size_t /*size*/, void* names) {
@@ -35,10 +30,6 @@ int add_needs(dl_phdr_info* file, std::size_t /*size*/, void* names) {
   return 0;
 }
 // NOLINTEND(performance-no-int-to-ptr)
-
-const link_map* own_file() { return file_of(reinterpret_cast<const void*>(&add_needs)); }
-
-const link_map* host_file() { return file_of(::dlsym(RTLD_NEXT, "PMPI_Get_library_version")); }
 
 // In the order in which the loader would search them without the drop-in. A file that the program
 // has opened itself comes before its needs, and the host only where another file needs it.
@@ -60,14 +51,14 @@ bool comes_after(const link_map* earlier, const link_map* later) {
   return later != nullptr;
 }
 
-// The drop-in needs the host, which has moved that ahead of the libraries' own libraries. These are
-// the ones that it has overtaken. They stay open.
-std::vector<void*> libraries_overtaken_by(const link_map* host) {
+// The drop-in comes ahead of the libraries that the program opens itself, and RTLD_NEXT does not
+// search them. These are all that it has overtaken. They stay open.
+std::vector<void*> overtaken_libraries() {
   std::vector<void*> overtaken;
   for (const std::string& name : programs_libraries()) {
     void* const library = ::dlopen(name.c_str(), RTLD_LAZY | RTLD_NOLOAD);  // It is a link_map.
-    if (library == host) break;
-    if (comes_after(host, static_cast<link_map*>(library))) overtaken.push_back(library);
+    if (library == host_file()) break;
+    if (comes_after(own_file(), static_cast<link_map*>(library))) overtaken.push_back(library);
   }
   return overtaken;
 }
@@ -77,9 +68,9 @@ std::vector<void*> libraries_overtaken_by(const link_map* host) {
 void* programs_layer(const char* profiling_name) {
   const char* const name = profiling_name + 1;
   // Never destroyed, since an exit handler may make a call for the first time.
-  static const auto& overtaken = *new auto(libraries_overtaken_by(host_file()));
-  void* const next = ::dlsym(RTLD_NEXT, name);
-  if (file_of(next) != file_of(::dlsym(RTLD_NEXT, profiling_name))) return next;
+  static const auto& overtaken = *new auto(overtaken_libraries());
+  void* const next = host_function(name);
+  if (file_of(next) != file_of(host_function(profiling_name))) return next;
   for (void* const library : overtaken) {
     if (file_of(::dlsym(library, profiling_name)) == library) continue;  // It is another MPI.
     if (void* const own = ::dlsym(library, name); file_of(own) == library) return own;

@@ -20,14 +20,14 @@ constexpr const char* kNoPort = "none";
 class ErrorsReturn {
  public:
   explicit ErrorsReturn(MPI_Comm comm) : comm_(comm) {
-    PMPI_Comm_get_errhandler(comm_, &usual_);
-    PMPI_Comm_set_errhandler(comm_, MPI_ERRORS_RETURN);
+    GRIDCAST_HOST(Comm_get_errhandler)(comm_, &usual_);
+    GRIDCAST_HOST(Comm_set_errhandler)(comm_, MPI_ERRORS_RETURN);
   }
   ErrorsReturn(const ErrorsReturn&) = delete;
   ErrorsReturn& operator=(const ErrorsReturn&) = delete;
   ~ErrorsReturn() {
-    PMPI_Comm_set_errhandler(comm_, usual_);
-    PMPI_Errhandler_free(&usual_);
+    GRIDCAST_HOST(Comm_set_errhandler)(comm_, usual_);
+    GRIDCAST_HOST(Errhandler_free)(&usual_);
   }
 
  private:
@@ -46,7 +46,8 @@ void find(int rank) {
   // Only our own sleep counts, so that a pause of the whole job uses none of the patience.
   std::chrono::microseconds slept(0);
   // With hydra_nameserver, the lookup of a missing name succeeds, and gives an empty port.
-  while (PMPI_Lookup_name(name_of(rank).c_str(), MPI_INFO_NULL, port.data()) != MPI_SUCCESS ||
+  while (GRIDCAST_HOST(Lookup_name)(name_of(rank).c_str(), MPI_INFO_NULL, port.data()) !=
+             MPI_SUCCESS ||
          std::string_view(port.data()) != kNoPort) {
     if (slept > kPatience) {
       throw std::runtime_error(fmt::format(
@@ -77,7 +78,8 @@ void require_drop_in_on_all_ranks() {
   {
     const ErrorsReturn before_mpi_4(MPI_COMM_WORLD);
     const ErrorsReturn from_mpi_4(MPI_COMM_SELF);
-    if (PMPI_Publish_name(name_of(own).c_str(), MPI_INFO_NULL, kNoPort) != MPI_SUCCESS) return;
+    if (GRIDCAST_HOST(Publish_name)(name_of(own).c_str(), MPI_INFO_NULL, kNoPort) != MPI_SUCCESS)
+      return;
     if (own != 0) find(parent);
     for (const int child : children) find(child);
   }

@@ -95,7 +95,7 @@ class HostMessenger : public Messenger {
     MPI_Status status;
     int bytes = 0;
     GRIDCAST_HOST(Probe)(MPI_ANY_SOURCE, own_tag_.get(), private_world(), &status);
-    PMPI_Get_count(&status, MPI_BYTE, &bytes);
+    GRIDCAST_HOST(Get_count)(&status, MPI_BYTE, &bytes);
     const auto sender = std::ranges::find(members_, status.MPI_SOURCE);
     Message message{Rank(sender - members_.begin()), std::vector<std::byte>(bytes)};
     GRIDCAST_HOST(Recv)
@@ -129,7 +129,7 @@ class HostMessenger : public Messenger {
 
 void prepare_for_split_node(const JoinOptions& options) {
   run_without_nodes = new RunWithoutNodes(without_nodes(options));
-  PMPI_Comm_set_errhandler(private_world(), MPI_ERRORS_ARE_FATAL);
+  GRIDCAST_HOST(Comm_set_errhandler)(private_world(), MPI_ERRORS_ARE_FATAL);
 }
 
 Difference run_on_split_node(MPI_Comm comm, Comparisons& comparisons, const Call& call,
@@ -137,7 +137,7 @@ Difference run_on_split_node(MPI_Comm comm, Comparisons& comparisons, const Call
   HostMessenger messenger(comm, comparisons, steps, function);
   try {
     int rank = 0;
-    PMPI_Comm_rank(comm, &rank);
+    GRIDCAST_HOST(Comm_rank)(comm, &rank);
     (*run_without_nodes)(call, messenger.members(), rank, messenger);
     messenger.finish_sending();
     return Difference::none;

@@ -56,13 +56,13 @@ TwinId mix(TwinId id, std::uint64_t more) {
 Rank first_world_rank(MPI_Comm comm) {
   MPI_Group group = MPI_GROUP_NULL;
   MPI_Group world = MPI_GROUP_NULL;
-  PMPI_Comm_group(comm, &group);
-  PMPI_Comm_group(MPI_COMM_WORLD, &world);
+  GRIDCAST_HOST(Comm_group)(comm, &group);
+  GRIDCAST_HOST(Comm_group)(MPI_COMM_WORLD, &world);
   constexpr Rank kFirst = 0;
   Rank rank = 0;
-  PMPI_Group_translate_ranks(group, 1, &kFirst, world, &rank);
-  PMPI_Group_free(&group);
-  PMPI_Group_free(&world);
+  GRIDCAST_HOST(Group_translate_ranks)(group, 1, &kFirst, world, &rank);
+  GRIDCAST_HOST(Group_free)(&group);
+  GRIDCAST_HOST(Group_free)(&world);
   return rank;
 }
 
@@ -88,7 +88,7 @@ Twin* look_up(MPI_Comm comm) {
   if (!lock && in_forked_child()) {
     void* value = nullptr;
     int found = 0;
-    PMPI_Comm_get_attr(comm, all.keyval, &value, &found);
+    GRIDCAST_HOST(Comm_get_attr)(comm, all.keyval, &value, &found);
     return found != 0 ? new Twin(0) : nullptr;
   }
   if (!lock) lock.lock();
@@ -97,7 +97,7 @@ Twin* look_up(MPI_Comm comm) {
                                                                           : nullptr;
 }
 
-void mark(MPI_Comm comm) { PMPI_Comm_set_attr(comm, twins().keyval, nullptr); }
+void mark(MPI_Comm comm) { GRIDCAST_HOST(Comm_set_attr)(comm, twins().keyval, nullptr); }
 
 // The host calls this however the communicator is freed.
 int forget(MPI_Comm comm, int /*keyval*/, void* /*value*/, void* /*state*/) {
@@ -144,8 +144,8 @@ void Twin::bind(MPI_Comm comm) noexcept {
   std::unique_lock lock(twins().mutex, std::defer_lock);
   if (!in_forked_child()) lock.lock();
   if (comm_ != MPI_COMM_NULL) return;
-  PMPI_Comm_rank(comm, &rank_);
-  PMPI_Comm_size(comm, &size_);
+  GRIDCAST_HOST(Comm_rank)(comm, &rank_);
+  GRIDCAST_HOST(Comm_size)(comm, &size_);
   // The parts of one split share an id, but no rank.
   if (lock) watch_steps(watched_as_.emplace(mix(id_, first)), steps_);
   comm_ = comm;
@@ -304,7 +304,7 @@ void Twin::agree_to_pass_on(std::string_view function, std::string_view reason) 
 
 void open_twins() {
   Twins& all = twins();
-  GRIDCAST_HOST(Comm_create_keyval)(MPI_COMM_DUP_FN, forget, &all.keyval, nullptr);
+  GRIDCAST_HOST(Comm_create_keyval)(copy_attribute<true>, forget, &all.keyval, nullptr);
   make_twin(MPI_COMM_WORLD, 0);
   all.of_world = look_up(MPI_COMM_WORLD);
   all.of_world->bind(MPI_COMM_WORLD);
@@ -364,7 +364,7 @@ Duplicating::Duplicating(MPI_Comm parent)
 }
 
 Duplicating::~Duplicating() {
-  if (lends_a_mark_) PMPI_Comm_delete_attr(parent_, twins().keyval);
+  if (lends_a_mark_) GRIDCAST_HOST(Comm_delete_attr)(parent_, twins().keyval);
 }
 
 Freeing::Freeing(MPI_Comm comm) : comm_(comm) {

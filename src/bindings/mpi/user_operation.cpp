@@ -36,7 +36,7 @@ class Room {
 void* unpack(const void* packed, int count, const Datatype& type, Room& room) {
   MPI_Count first_byte = 0;
   MPI_Count span = 0;
-  PMPI_Type_get_true_extent_x(type.handle, &first_byte, &span);
+  GRIDCAST_HOST(Type_get_true_extent_x)(type.handle, &first_byte, &span);
   constexpr MPI_Count kAlignment = alignof(std::max_align_t);
   const MPI_Count last_element = (count - 1) * type.extent;
   const MPI_Count lowest = (first_byte + std::min<MPI_Count>(last_element, 0)) & -kAlignment;
@@ -45,7 +45,8 @@ void* unpack(const void* packed, int count, const Datatype& type, Room& room) {
                           kAlignment + std::abs(type.extent);
   auto* const start = reinterpret_cast<void*>(room.at_least(bytes) - lowest);
   int position = 0;
-  PMPI_Unpack(packed, int(type.bytes(count)), &position, start, count, type.handle, private_self());
+  GRIDCAST_HOST(Unpack)
+  (packed, int(type.bytes(count)), &position, start, count, type.handle, private_self());
   return start;
 }
 
@@ -55,10 +56,11 @@ struct Combiner {
   void combine(void* into, const void* from, int count) noexcept {
     void* const operand = unpack(from, count, type, operands);
     void* const result = unpack(into, count, type, results);
-    const int code = PMPI_Reduce_local(operand, result, count, type.handle, op);
-    if (code != MPI_SUCCESS) PMPI_Abort(MPI_COMM_WORLD, code);
+    const int code = GRIDCAST_HOST(Reduce_local)(operand, result, count, type.handle, op);
+    if (code != MPI_SUCCESS) GRIDCAST_HOST(Abort)(MPI_COMM_WORLD, code);
     int position = 0;
-    PMPI_Pack(result, count, type.handle, into, int(type.bytes(count)), &position, private_self());
+    GRIDCAST_HOST(Pack)
+    (result, count, type.handle, into, int(type.bytes(count)), &position, private_self());
   }
 
   Datatype type;
@@ -160,7 +162,7 @@ void require_commutative(MPI_Op op) {
     throw Declined{"no such operation on this datatype"};
   }
   int commutes = 0;
-  PMPI_Op_commutative(op, &commutes);
+  GRIDCAST_HOST(Op_commutative)(op, &commutes);
   if (commutes == 0) throw Declined{"an operation that does not commute"};
 }
 
@@ -237,7 +239,7 @@ GRIDCAST_ENTRY(Op_create)(MPI_User_function* function, int commutes, MPI_Op* op)
 // Its C++ bindings make every operation with one function, and then give the program's own here.
 extern "C" GRIDCAST_API void ompi_op_set_cxx_callback(MPI_Op op, MPI_User_function* function) {
   static auto* const next =
-      reinterpret_cast<decltype(&ompi_op_set_cxx_callback)>(dlsym(RTLD_NEXT, __func__));
+      reinterpret_cast<decltype(&ompi_op_set_cxx_callback)>(gridcast::mpi::host_function(__func__));
   next(op, function);
   note_function(MPI_SUCCESS, function, &op);
 }

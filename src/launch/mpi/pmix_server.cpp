@@ -50,6 +50,8 @@ class PmixServer : public StartServer {
     CommandLine command{.file = pmix_program(), .arguments = {pmix_program()}};
     command.input = theirs.get();
     command.without = variables_of_other_starters();
+    command.without.emplace_back(
+        "LD_PRELOAD");  // That is for ranks, and may bring another libpmix.
     // Shared memory would outlive a server that is killed, and its layout differs by version.
     command.variables = {{"PMIX_MCA_gds", "hash"}};
     const auto print = [](OutputStream /*stream*/, std::string_view text, Child::Break /*end*/) {

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdlib>
+
+#include "config/quantities.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -18,6 +21,22 @@ fs::path own_file(const fs::path& name, const fs::path& folder, std::string_view
   if (fs::exists(installed)) return installed;
   throw std::invalid_argument(fmt::format("--mpi needs {}, which is built only if {} is installed",
                                           installed.string(), package));
+}
+
+std::string given_variable(const char* name) {
+  const char* const value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+// The user's come first, as they would under mpirun. But an MPI library would hide the drop-in.
+std::string preloads_with(const std::string& drop_in) {
+  const std::string given = given_variable("LD_PRELOAD");
+  std::vector<std::string_view> libraries = config::words(given, ": ");
+  const auto is_mpi = [](std::string_view library) {
+    return fs::path(library).filename().string().starts_with("libmpi");
+  };
+  libraries.insert(std::ranges::find_if(libraries, is_mpi), drop_in);
+  return fmt::to_string(fmt::join(libraries, ":"));
 }
 
 // Open MPI 4 and 5 both read these, and each passes over what it does not know.
@@ -58,9 +77,10 @@ std::map<std::string, std::string> mpi_variables(MpiHost host) {
   variables["FI_PROVIDER_PATH"] =
       own_file("libfabric/libgridcast-fi.so", "gridcast", "libfabric-dev").parent_path();
   const std::string name(name_of(host));
-  std::string& preloaded = variables["LD_PRELOAD"];
-  preloaded = own_file("libgridcast_" + name + ".so", "", "lib" + name + "-dev");
-  if (const char* const others = std::getenv("LD_PRELOAD")) preloaded += fmt::format(":{}", others);
+  variables["LD_PRELOAD"] =
+      preloads_with(own_file("libgridcast_" + name + ".so", "", "lib" + name + "-dev"));
+  // AddressSanitizer fears a preloaded library's malloc(), and the drop-in has none.
+  variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + given_variable("ASAN_OPTIONS");
   return variables;
 }
 
