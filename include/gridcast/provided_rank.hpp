@@ -16,6 +16,9 @@ class ProvidedRank {
   virtual void sleep_while(bool (*waits)(), bool has_threads) = 0;
   // For how long the host's polls have found nothing.
   virtual std::chrono::nanoseconds idle_time() = 0;
+  // Returns once no other thread is working through completions that it has read by now. Meanwhile
+  // it calls `poll`, which must have the host read.
+  virtual void await_handlers(void (*poll)()) = 0;
   // The program has made its last call. Returns once all ranks have, and meanwhile calls `poll`.
   virtual void finish(void (*poll)()) = 0;
   // As when a message has failed so. It does not return.

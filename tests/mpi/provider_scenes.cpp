@@ -15,38 +15,13 @@
 #include <map>
 #include <numeric>
 #include <random>
-#include <source_location>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "scene_tools.hpp"
+
 namespace {
-
-using Ints = std::vector<int>;
-
-int rank = 0;
-int size = 0;
-int next = 0;
-int previous = 0;
-
-void check(bool holds, std::source_location place = std::source_location::current()) {
-  if (holds) return;
-  std::fprintf(stderr, "rank %d: wrong in line %u\n", rank, place.line());
-  MPI_Abort(MPI_COMM_WORLD, 3);
-}
-
-void say(const char* text) {
-  std::puts(text);
-  std::fflush(stdout);
-}
-
-// They do not shrink, and differ by rank and by `more`.
-Ints values_of(int owner, int count, int more = 0) {
-  std::minstd_rand random(1 + owner + 1000 * more);
-  Ints values(count);
-  for (int& value : values) value = static_cast<int>(random());
-  return values;
-}
 
 // With STRAIGHT_TO_HOST=NAME, that function is looked up in the host's own library, as ctypes
 // would.
@@ -483,10 +458,7 @@ int main(int argc, char** argv) {
       {"finalize_at_exit", finalize_at_exit}};
   int level = argv[1] == std::string("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
   entry(MPI_Init_thread, "MPI_Init_thread")(&argc, &argv, level, &level);
-  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  MPI_Comm_size(MPI_COMM_WORLD, &size);
-  next = (rank + 1) % size;
-  previous = (rank + size - 1) % size;
+  find_neighbours();
   for (int at = 1; at < argc; ++at) {
     if (at > 1) MPI_Barrier(MPI_COMM_WORLD);
     scenes.at(argv[at])();

@@ -19,6 +19,8 @@ MIXED = ("--grid", "1x3", "--wrap=off", "--ranks-per-node", 2)
 
 
 class ProviderTest(JobTest):
+    SCENES = "provider_scenes"
+
     def run_mpi(self, *command: object, flags: tuple[object, ...] = MIXED, **variables: str) -> Process:
         job: Process = self.launch("--mpi", HOST, "--emulate=off", "--transport", "tcp", *flags, "--", *command,
                                    variables=variables)
@@ -26,8 +28,8 @@ class ProviderTest(JobTest):
 
     def scenes(self) -> Path:
         if not OTHER:
-            return Path(BUILD / "tests/provider_scenes")
-        self.execute(f"{OTHER}/bin/mpicxx", "-std=c++20", SOURCE / "tests/mpi/provider_scenes.cpp", "-o", "scenes",
+            return Path(BUILD / "tests" / self.SCENES)
+        self.execute(f"{OTHER}/bin/mpicxx", "-std=c++20", SOURCE / f"tests/mpi/{self.SCENES}.cpp", "-o", "scenes",
                      f"-Wl,-rpath,{OTHER}/lib", OMPI_CXX="c++", MPICH_CXX="c++")
         return Path(self.folder / "scenes")
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <thread>
 
 #include "ending.hpp"
 #include "gridcast/provided_rank.hpp"
@@ -27,6 +28,7 @@ class HostEndpoint final : public ProvidedRank {
     host_waits_ = waits;
   }
   std::chrono::nanoseconds idle_time() override;
+  void await_handlers(void (*poll)()) override;
   void finish(void (*poll)()) override;
   void end_attempt(const Outcome& failure) override { ofi::end_attempt(failure); }
 
@@ -72,6 +74,8 @@ class HostEndpoint final : public ProvidedRank {
   bool is_busy_ = false;       // Something has begun or ended since the last read.
   int turns_of_host_ = 0;      // So many reads return at once before the next that sleeps.
   std::optional<Clock::time_point> idle_since_;
+  std::uint64_t reads_ = 0;
+  std::thread::id handler_;  // The thread that made the last read, if that found completions.
 };
 
 }  // namespace gridcast::ofi

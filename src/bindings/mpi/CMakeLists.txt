@@ -19,9 +19,7 @@ function(gridcast_drop_in host package)
   target_compile_definitions(gridcast_${host} PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(gridcast_${host}
     PRIVATE gridcast compiled_fmt Threads::Threads ${CMAKE_DL_LIBS})
-  if(NOT GRIDCAST_SANITIZE)
-    target_link_options(gridcast_${host} PRIVATE LINKER:--no-undefined)
-  endif()
+  target_link_options(gridcast_${host} PRIVATE LINKER:--no-undefined)
   gridcast_precompiled(standard gridcast_${host})
   # With a RUNPATH, the search for libstdc++ would pass over the program's RPATH, such as conda's.
   target_link_options(gridcast_${host} PRIVATE LINKER:--version-script=${exports},--disable-new-dtags)

@@ -23,13 +23,11 @@
 #include "programs_layer.hpp"
 
 // The host's own function. The linker knows none of the host's names.
-#define GRIDCAST_HOST(function) \
-  gridcast::mpi::kept<decltype(&PMPI_##function), gridcast::mpi::host_function, "PMPI_" #function>()
+#define GRIDCAST_HOST(function) gridcast::mpi::kept<decltype(&PMPI_##function), "PMPI_" #function>()
 
 // Open MPI's handles, such as MPI_INT, are the addresses of its variables.
 #undef OMPI_PREDEFINED_GLOBAL
-#define OMPI_PREDEFINED_GLOBAL(type, variable) \
-  (gridcast::mpi::kept<type, gridcast::mpi::host_variable, #variable>())
+#define OMPI_PREDEFINED_GLOBAL(type, variable) (gridcast::mpi::kept<type, #variable>())
 
 // Defines MPI_function, and begins the definition of PMPI_function. The first is a template's
 // friend, which spares listing its parameters. A friend is compiled only if something names it.

@@ -52,19 +52,16 @@ void* host_handle() {
   return handle;
 }
 
-void* first_of(void* scope, const char* name) {
-  void* const host = host_handle();
-  void* const found = ::dlsym(scope, name);
-  return found != nullptr ? found : ::dlsym(host, name);
-}
-
 }  // namespace
 
 const link_map* host_file() { return static_cast<const link_map*>(host_handle()); }
 
-void* host_function(const char* name) { return first_of(RTLD_NEXT, name); }
-
-void* host_variable(const char* name) { return first_of(RTLD_DEFAULT, name); }
+void* host_symbol(const char* name) {
+  static void* const drop_in = ::dlopen(own_file()->l_name, RTLD_LAZY | RTLD_NOLOAD);
+  void* const host = host_handle();
+  void* const found = ::dlsym(::dlsym(drop_in, name) != nullptr ? RTLD_NEXT : RTLD_DEFAULT, name);
+  return found != nullptr ? found : ::dlsym(host, name);
+}
 
 const link_map* file_of(const void* symbol) {
   Dl_info place{};

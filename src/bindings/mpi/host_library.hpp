@@ -8,12 +8,11 @@
 
 namespace gridcast::mpi {
 
-// These three end the process if it has no MPI.
+// These two end the process if it has no MPI.
 const link_map* host_file();
-// The next after the drop-in's own. Null if there is none.
-void* host_function(const char* name);
-// A program may hold its own copy of a variable, and the host then uses that.
-void* host_variable(const char* name);
+// What the loader would bind this name to, or the next such if the drop-in defines it too. A
+// program may hold its own copy of a variable, and the host then uses that. Null if there is none.
+void* host_symbol(const char* name);
 
 template <std::size_t kSize>
 struct SymbolName {
@@ -23,9 +22,9 @@ struct SymbolName {
 };
 
 // Looks the name up the first time.
-template <class Pointer, void* (*kFind)(const char*), SymbolName kName>
+template <class Pointer, SymbolName kName>
 Pointer kept() {
-  static const auto found = reinterpret_cast<Pointer>(kFind(kName.text.data()));
+  static const auto found = reinterpret_cast<Pointer>(host_symbol(kName.text.data()));
   return found;
 }
 

@@ -129,10 +129,10 @@ void share_providers_node(Communicator& world) {
   const Preview settings = preview();
   const Outcome agreed = world.run({.signature = terms_of(settings)});
   if (!agreed) throw JoinError("the ranks' settings differ: " + agreed.message());
-  mend_persistent_sends();
   rule() = Rule::over_provider(settings);
   share_node_of(world);
   private_self();
+  mend_sends();
   if (settings.summary) private_world();
   open_twins();
   if (settings.summary) start_counting();

@@ -82,7 +82,7 @@ GRIDCAST_ENTRY(Keyval_create)
 // NOLINTNEXTLINE(readability-identifier-naming): the name is MPICH's.
 extern "C" GRIDCAST_API void MPII_Keyval_set_proxy(int keyval, void* on_copy, Proxy* on_delete) {
   static auto* const next =
-      reinterpret_cast<decltype(&MPII_Keyval_set_proxy)>(host_function(__func__));
+      reinterpret_cast<decltype(&MPII_Keyval_set_proxy)>(host_symbol(__func__));
   key_of(keyval).proxy = on_delete;
   next(keyval, on_copy, run_proxy);
 }

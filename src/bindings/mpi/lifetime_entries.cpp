@@ -133,7 +133,7 @@ GRIDCAST_ENTRY(Session_finalize)(MPI_Session* session) {
 // stops at a callback that fails, and MPI_Finalize goes on without having run ours.
 extern "C" GRIDCAST_API int ompi_attr_delete_all(int kind, void* object, void* attributes) {
   static auto* const next =
-      reinterpret_cast<decltype(&ompi_attr_delete_all)>(host_function(__func__));
+      reinterpret_cast<decltype(&ompi_attr_delete_all)>(host_symbol(__func__));
   const int code = next(kind, object, attributes);
   if (object == MPI_COMM_SELF) end_service();
   if (code != MPI_SUCCESS && !in_forked_child())

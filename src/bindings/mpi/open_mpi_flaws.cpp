@@ -11,28 +11,6 @@
 namespace gridcast::mpi {
 namespace {
 
-// Every send of Open MPI 4 goes through the table `mca_pml`, of ompi/mca/pml/pml.h.
-using MakeRequest = int (*)(const void* data, std::size_t count, MPI_Datatype type, int to, int tag,
-                            int mode, MPI_Comm comm, MPI_Request* request);
-constexpr std::size_t kPlaceInTable = 9;
-MakeRequest hosts_own = nullptr;
-
-int make_request(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
-                 MPI_Comm comm, MPI_Request* request) {
-  MPI_Aint first = 0;
-  MPI_Aint span = 0;
-  GRIDCAST_HOST(Type_get_true_extent)(type, &first, &span);
-  if (first == 0 || span <= 0) return hosts_own(data, count, type, to, tag, mode, comm, request);
-  const MPI_Aint back = -first;
-  MPI_Datatype shifted = MPI_DATATYPE_NULL;
-  GRIDCAST_HOST(Type_create_hindexed_block)(1, 1, &back, type, &shifted);
-  GRIDCAST_HOST(Type_commit)(&shifted);
-  const int code = hosts_own(static_cast<const std::byte*>(data) + first, count, shifted, to, tag,
-                             mode, comm, request);
-  GRIDCAST_HOST(Type_free)(&shifted);  // The request keeps it.
-  return code;
-}
-
 bool host_would_lose_it(int count, MPI_Datatype type, const MPI_Message* message) {
   // A program of sessions alone has no provided_rank().
   return kForOpenMpi && is_meant_for_provider() && message != nullptr &&
@@ -74,7 +52,7 @@ int make_completed_request(const MPI_Status& status, MPI_Request* request) {
 // for debugging (opal/class/opal_object.h).
 [[maybe_unused]] bool host_would_crash(const void* request) {
   constexpr std::uintptr_t kMarkOfDebugging = 0xdeafbeeddeafbeed;
-  if (hosts_own == nullptr || request == nullptr) return false;
+  if (request == nullptr || !is_open_mpi_4_over_provider()) return false;
   const char* const* const kind = *static_cast<const char* const* const*>(request);
   return reinterpret_cast<std::uintptr_t>(kind) != kMarkOfDebugging &&
          std::string_view(*kind).ends_with("_send_request_t");
@@ -82,11 +60,9 @@ int make_completed_request(const MPI_Status& status, MPI_Request* request) {
 
 }  // namespace
 
-void mend_persistent_sends() {
-  if (!host_version().starts_with("Open MPI v4.")) return;
-  auto* const table = static_cast<MakeRequest*>(::dlsym(RTLD_DEFAULT, "mca_pml"));
-  require(table != nullptr, "this Open MPI was built to hide `mca_pml`, which --mpi needs");
-  hosts_own = std::exchange(table[kPlaceInTable], make_request);
+bool is_open_mpi_4_over_provider() {
+  static const bool is_4 = host_version().starts_with("Open MPI v4.");
+  return is_4 && is_meant_for_provider();
 }
 
 }  // namespace gridcast::mpi

@@ -6,12 +6,20 @@
 // 2. MPI_Mrecv and MPI_Imrecv receive into a buffer of its own if the datatype has gaps. It never
 //    unpacks that, and reports success. That is so in 4.1 and 5.0.
 // 3. In 4.1, MPI_Cancel of a send crashes.
+// 4. A request of MPI_Bsend_init sends its first data at each later start, in 4.1. If its last
+//    message has not left, it also takes its bytes for a count, and sends what lies behind them.
+// 5. So does any persistent send, if another thread has yet to finish its last completion.
+// 6. A blocking send polls only libfabric, so the rank's nonblocking collectives stand still.
+// 7. In 4.1, the target of an MPI_Get_accumulate that takes more than one message swaps two
+//    datatypes. If its own has gaps or does not begin at 0, it fetches and changes other cells.
 //
 // A program can reach the host without passing the drop-in, as by dlsym() or static linking. So the
 // provider ends the job if Open MPI starts, or receives a probed message, outside a MendedCall.
 #pragma once
 
 #include <utility>
+
+#include "host.hpp"
 
 namespace gridcast::mpi {
 
@@ -28,7 +36,12 @@ class MendedCall {
   bool before_ = std::exchange(is_open_, true);
 };
 
-// After the host's MPI_Init. The calls of 2 and 3 are mended as they come.
-void mend_persistent_sends();
+bool is_open_mpi_4_over_provider();
+
+// After the host's MPI_Init, for 1 and 6. The other calls are mended as they come.
+void mend_sends();
+// MPI_Start and MPI_Startall, under any host.
+int start_request(MPI_Request* request);
+int start_requests(int count, MPI_Request* requests);
 
 }  // namespace gridcast::mpi

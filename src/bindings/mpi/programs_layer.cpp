@@ -69,8 +69,8 @@ void* programs_layer(const char* profiling_name) {
   const char* const name = profiling_name + 1;
   // Never destroyed, since an exit handler may make a call for the first time.
   static const auto& overtaken = *new auto(overtaken_libraries());
-  void* const next = host_function(name);
-  if (file_of(next) != file_of(host_function(profiling_name))) return next;
+  void* const next = host_symbol(name);
+  if (file_of(next) != file_of(host_symbol(profiling_name))) return next;
   for (void* const library : overtaken) {
     if (file_of(::dlsym(library, profiling_name)) == library) continue;  // It is another MPI.
     if (void* const own = ::dlsym(library, name); file_of(own) == library) return own;

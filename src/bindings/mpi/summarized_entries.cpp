@@ -1,5 +1,6 @@
 // Calls that the host always runs. They come here only so that the summary can count them, and the
 // provider can tell those that block.
+#include "open_mpi_flaws.hpp"
 #include "over_provider.hpp"
 #include "summary.hpp"
 
@@ -19,12 +20,14 @@ consteval bool blocks(std::string_view function) {
 }  // namespace
 
 // `sent` of `sent_type` is what the summary counts as the call's bytes.
-#define SUMMARIZED(reason, function, sent, sent_type, parameters, ...) \
-  GRIDCAST_ENTRY(function) parameters {                                \
-    CountedCall counted(#function, sent, sent_type);                   \
-    counted.pass_on(reason);                                           \
-    const BlockingCall blocking(blocks(#function));                    \
-    return GRIDCAST_HOST(function)(__VA_ARGS__);                       \
+#define SUMMARIZED(reason, function, ...) \
+  SUMMARIZED_CALL(GRIDCAST_HOST(function), reason, function, __VA_ARGS__)
+#define SUMMARIZED_CALL(call, reason, function, sent, sent_type, parameters, ...) \
+  GRIDCAST_ENTRY(function) parameters {                                           \
+    CountedCall counted(#function, sent, sent_type);                              \
+    counted.pass_on(reason);                                                      \
+    const BlockingCall blocking(blocks(#function));                               \
+    return call(__VA_ARGS__);                                                     \
   }
 
 #define SENDS(function, ...) SUMMARIZED(kPointToPoint, function, count, type, __VA_ARGS__)
@@ -72,8 +75,6 @@ WAITS(Iprobe, (int from, int tag, MPI_Comm comm, int* found, MPI_Status* status)
       found, status)
 WAITS(Mprobe, (int from, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status), from,
       tag, comm, message, status)
-WAITS(Start, (MPI_Request * request), request)
-WAITS(Startall, (int count, MPI_Request* requests), count, requests)
 WAITS(Wait, (MPI_Request * request, MPI_Status* status), request, status)
 WAITS(Waitall, (int count, MPI_Request* requests, MPI_Status* statuses), count, requests, statuses)
 WAITS(Waitany, (int count, MPI_Request* requests, int* which, MPI_Status* status), count, requests,
@@ -87,6 +88,9 @@ WAITS(Testany, (int count, MPI_Request* requests, int* which, int* done, MPI_Sta
       requests, which, done, status)
 WAITS(Testsome, (int count, MPI_Request* requests, int* done, int* which, MPI_Status* statuses),
       count, requests, done, which, statuses)
+SUMMARIZED_CALL(start_request, kPointToPoint, Start, 0, MPI_BYTE, (MPI_Request * request), request)
+SUMMARIZED_CALL(start_requests, kPointToPoint, Startall, 0, MPI_BYTE,
+                (int count, MPI_Request* requests), count, requests)
 
 OTHER(Ibarrier, 0, MPI_BYTE, (MPI_Comm comm, MPI_Request* request), comm, request)
 OTHER(Ibcast, count, type,

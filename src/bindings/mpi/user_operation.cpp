@@ -239,7 +239,7 @@ GRIDCAST_ENTRY(Op_create)(MPI_User_function* function, int commutes, MPI_Op* op)
 // Its C++ bindings make every operation with one function, and then give the program's own here.
 extern "C" GRIDCAST_API void ompi_op_set_cxx_callback(MPI_Op op, MPI_User_function* function) {
   static auto* const next =
-      reinterpret_cast<decltype(&ompi_op_set_cxx_callback)>(gridcast::mpi::host_function(__func__));
+      reinterpret_cast<decltype(&ompi_op_set_cxx_callback)>(gridcast::mpi::host_symbol(__func__));
   next(op, function);
   note_function(MPI_SUCCESS, function, &op);
 }

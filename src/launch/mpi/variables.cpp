@@ -48,6 +48,8 @@ std::map<std::string, std::string> open_mpi_variables() {
       // For the one-sided calls of Open MPI 5. Open MPI 4 has `osc pt2pt`.
       {"OMPI_MCA_btl", "self,ofi"},
       {"OMPI_MCA_osc_rdma_mtls", "ofi"},
+      // The drop-in cuts some calls into pieces that fit in this.
+      {"OMPI_MCA_osc_pt2pt_buffer_size", "8192"},
       // Or it would take the MPI_MAX of signed integers as that of unsigned ones.
       {"OMPI_MCA_osc_rdma_acc_use_amo", "0"},
       // The others use shared memory or other networks, or sum by where the ranks happen to run.

@@ -1,0 +1,203 @@
+// Flaws 1 and 4 to 6 of open_mpi_flaws.hpp.
+#include <atomic>
+#include <climits>
+#include <map>
+#include <mutex>
+#include <utility>
+
+#include "buffer.hpp"
+#include "open_mpi_flaws.hpp"
+#include "open_mpi_layouts.hpp"
+#include "over_provider.hpp"
+#include "summary.hpp"
+#include "waiting.hpp"
+
+namespace gridcast::mpi {
+namespace {
+
+// Every send goes through these three of the table `mca_pml` (ompi/mca/pml/pml.h), those of the
+// host's own collectives too.
+struct Sends {
+  using Begin = int (*)(const void* data, std::size_t count, MPI_Datatype type, int to, int tag,
+                        int mode, MPI_Comm comm, MPI_Request* request);
+  Begin make_request;
+  Begin start;
+  int (*send)(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
+              MPI_Comm comm);
+};
+constexpr int kBuffered = 2;  // A mode.
+Sends hosts_own{};
+
+// Another thread may have marked a request as complete, and still be working on it.
+void await_other_threads() {
+  const BlockingCall blocking(false);
+  if (hosts_own.send != nullptr) provided_rank()->await_handlers(poll_host);
+}
+
+// If the data is one stretch of memory, it is sent as bytes.
+int make_request(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
+                 MPI_Comm comm, MPI_Request* request) {
+  MPI_Aint first = 0;
+  MPI_Aint span = 0;
+  GRIDCAST_HOST(Type_get_true_extent)(type, &first, &span);
+  const std::size_t bytes = first == 0 ? 0 : bytes_in(static_cast<MPI_Count>(count), type);
+  MPI_Aint end = first;
+  if (bytes > 0) {
+    for_each_stretch(count, type, [&](MPI_Aint offset, std::size_t more) {
+      if (offset != end) return false;
+      end += static_cast<MPI_Aint>(more);
+      return true;
+    });
+  }
+  if (bytes == 0 || std::cmp_not_equal(end - first, bytes))
+    return hosts_own.make_request(data, count, type, to, tag, mode, comm, request);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): `data` may be MPI_BOTTOM.
+  const auto* const start = reinterpret_cast<const void*>(reinterpret_cast<MPI_Aint>(data) + first);
+  return hosts_own.make_request(start, bytes, MPI_BYTE, to, tag, mode, comm, request);
+}
+
+int start_and_wait(const void* data, std::size_t count, MPI_Datatype type, int to, int tag,
+                   int mode, MPI_Comm comm) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  int code = hosts_own.start(data, count, type, to, tag, mode, comm, &request);
+  for (int is_complete = 0; code == MPI_SUCCESS && is_complete == 0;)
+    code = GRIDCAST_HOST(Request_get_status)(request, &is_complete, MPI_STATUS_IGNORE);
+  if (code != MPI_SUCCESS) return code;
+  await_other_threads();
+  return GRIDCAST_HOST(Wait)(&request, MPI_STATUS_IGNORE);
+}
+
+// Open MPI 4.1.4 never frees a datatype that a request has held, so this one gives it bytes.
+int send(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
+         MPI_Comm comm) {
+  int is_finalized = 0;
+  GRIDCAST_HOST(Finalized)(&is_finalized);
+  if (mode == kBuffered || is_finalized != 0)
+    return hosts_own.send(data, count, type, to, tag, mode, comm);
+  const std::size_t bytes = bytes_in(static_cast<MPI_Count>(count), type);
+  // Packing more would take a send.
+  if (bytes > INT_MAX || is_predefined_type(type))
+    return start_and_wait(data, count, type, to, tag, mode, comm);
+  PackedBuffer packed;
+  std::span<const std::byte> contents;
+  try {
+    packed = PackedBuffer(data, static_cast<MPI_Count>(count), type);
+    contents = packed.read();
+  } catch (const std::exception&) {
+    return start_and_wait(data, count, type, to, tag, mode, comm);
+  }
+  return start_and_wait(contents.data(), contents.size(), MPI_BYTE, to, tag, mode, comm);
+}
+
+#ifdef OPEN_MPI
+// The program holds a request to MPI_PROC_NULL, which is complete as soon as it starts.
+class BufferedSends {
+ public:
+  struct Send {
+    const void* data;
+    int count;
+    MPI_Datatype type;
+    int to;
+    int tag;
+    MPI_Comm comm;
+    MPI_Request keeper;  // It never starts, and keeps the type and the communicator alive.
+  };
+
+  bool empty() const { return count_ == 0; }
+  void add(MPI_Request request, const Send& send) {
+    const std::scoped_lock lock(mutex_);
+    sends_.emplace(request, send);
+    ++count_;
+  }
+  std::optional<Send> find(MPI_Request request, bool forgets = false) {
+    if (empty()) return std::nullopt;
+    const std::scoped_lock lock(mutex_);
+    const auto found = sends_.find(request);
+    if (found == sends_.end()) return std::nullopt;
+    const Send send = found->second;
+    if (forgets) count_ -= sends_.erase(request);
+    return send;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<MPI_Request, Send> sends_;
+  std::atomic<std::size_t> count_ = 0;
+};
+
+// Never destroyed, since an exit handler may make calls.
+BufferedSends& buffered_sends() {
+  static auto* const only = new BufferedSends;
+  return *only;
+}
+
+int start_one(MPI_Request* request) {
+  const auto it = request == nullptr ? std::nullopt : buffered_sends().find(*request);
+  const int code =
+      it ? GRIDCAST_HOST(Bsend)(it->data, it->count, it->type, it->to, it->tag, it->comm)
+         : MPI_SUCCESS;
+  return code == MPI_SUCCESS ? GRIDCAST_HOST(Start)(request) : code;
+}
+#endif
+
+}  // namespace
+
+void mend_sends() {
+  const bool is_4 = is_open_mpi_4_over_provider();
+  if (!is_4 && !host_version().starts_with("Open MPI v5.")) return;
+  auto* const table = static_cast<void**>(host_symbol("mca_pml"));
+  require(table != nullptr, "this Open MPI was built to hide `mca_pml`, which --mpi needs");
+  Sends& sends = *reinterpret_cast<Sends*>(table + (is_4 ? 9 : 10));
+  hosts_own = sends;
+  if (is_4) sends.make_request = make_request;
+  sends.send = send;
+}
+
+int start_request(MPI_Request* request) {
+  await_other_threads();
+#ifdef OPEN_MPI
+  return start_one(request);
+#else
+  return GRIDCAST_HOST(Start)(request);
+#endif
+}
+
+int start_requests(int count, MPI_Request* requests) {
+  await_other_threads();
+#ifdef OPEN_MPI
+  if (!buffered_sends().empty() && count > 0 && requests != nullptr) {
+    int code = MPI_SUCCESS;
+    for (int at = 0; at < count && code == MPI_SUCCESS; ++at) code = start_one(&requests[at]);
+    return code;
+  }
+#endif
+  return GRIDCAST_HOST(Startall)(count, requests);
+}
+
+}  // namespace gridcast::mpi
+
+#ifdef OPEN_MPI
+using namespace gridcast::mpi;
+
+GRIDCAST_ENTRY(Bsend_init)
+(const void* data, int count, MPI_Datatype type, int to, int tag, MPI_Comm comm,
+ MPI_Request* request) try {
+  int code = GRIDCAST_HOST(Bsend_init)(data, count, type, to, tag, comm, request);
+  if (code != MPI_SUCCESS || !is_meant_for_provider()) return code;
+  const BufferedSends::Send send{data, count, type, to, tag, comm, *request};
+  code = GRIDCAST_HOST(Bsend_init)(data, count, type, MPI_PROC_NULL, tag, comm, request);
+  if (code == MPI_SUCCESS) buffered_sends().add(*request, send);
+  return code;
+} catch (const std::exception&) {
+  return raise_current_exception(comm);
+}
+
+GRIDCAST_ENTRY(Request_free)(MPI_Request* request) {
+  if (request != nullptr) {
+    if (auto send = buffered_sends().find(*request, /*forgets=*/true))
+      GRIDCAST_HOST(Request_free)(&send->keeper);
+  }
+  await_other_threads();
+  return GRIDCAST_HOST(Request_free)(request);
+}
+#endif
