@@ -42,13 +42,14 @@ def symptom(pattern: str = ""):
         raise Shown(str(failure)) from failure
 
 
-def known_issue(heading, *, trigger, effect, way_round):
+def known_issue(heading, *, trigger, effect, way_round, cause=""):
     """Makes the mark for the tests of a bug that is still open. They are expected to fail.
 
     One whose bug happens to hide is skipped, unless KNOWN_ISSUES_MUST_SHOW is set.
 
     The arguments are the bug's row in docs/known-issues.md, in a user's words. tools/known-issues
-    lists the headings, and writes that page. Name a mark to put it on several tests of one file.
+    lists the headings and the causes, and writes that page and the README's lines. Name a mark to put
+    it on several tests of one file.
     """
 
     def mark(test):

@@ -92,7 +92,7 @@ class RunTimeCode(JobTest):
 
     # journal/bugs/run-time-code-counts-as-one.md
     @known_issue(
-        "limit",
+        "hang or refusal",
         trigger="In C or C++, a custom operation's code was made at run time, as a `ctypes` "
                 "callback is.",
         effect="It is `refused`, even if all ranks give the same one.",

@@ -7,7 +7,7 @@ from harness import JobTest, known_issue, main
 class UnnoticedMistakes(JobTest):
     # journal/bugs/operations-with-other-tables-pass-for-one.md
     @known_issue(
-        "program's error",
+        "wrong result", cause="program",
         trigger="Ranks give one custom operation different captures, or different operations one signature.",
         effect="The call succeeds with a mixture.",
         way_round="Give `custom()` those values as its table.")

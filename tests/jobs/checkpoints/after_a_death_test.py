@@ -46,7 +46,7 @@ class AModelOutlivesADeath(JobTest):
         self.check_rows_sum("claimed")
 
     @known_issue(
-        "program's error",
+        "hang or refusal", cause="program",
         trigger="A batch that fails has another thread call on a communicator that it has not claimed.",
         effect="Some ranks skip that call while others wait in it, and the job may hang.",
         way_round="[Claim](batches.md#calls-on-other-communicators) that communicator.")

@@ -26,7 +26,7 @@ class AMachineWithOneRank(TroubledRun):
     # journal/bugs/states-pile-up-on-one-rank.md
     @unsanitized
     @known_issue(
-        "limit",
+        "memory",
         trigger="A job has checkpoints on disk and `--racks`, and one machine or rack has most of its ranks.",
         effect="The other ranks keep all those copies, and need two more states for each further one.",
         way_round="Give each machine and rack as many spares as the others.",

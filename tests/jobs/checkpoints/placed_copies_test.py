@@ -148,7 +148,7 @@ class ATorusThatRetiresARow(SavingJob):
 
 # journal/bugs/states-pile-up-on-one-rank.md
 copies_pile_up = known_issue(
-    "limit",
+    "memory",
     trigger="The job outlives a loss that takes over half of its ranks, as with many spares in one place.",
     effect="The other ranks keep all those copies, and need two more states for each further one.",
     way_round="Spread the spares evenly, on a mesh to both sides of its middle.",

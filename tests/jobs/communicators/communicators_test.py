@@ -43,7 +43,7 @@ class Communicators(JobTest):
 
     # journal/bugs/lost-ranks-communicators-pile-up.md
     @known_issue(
-        "limit",
+        "memory",
         trigger="Communicators keep losing all their members, and each has a new name.",
         effect="Each is kept, and slows every recovery.",
         way_round="Reopen and drop them, or use the same name again.")

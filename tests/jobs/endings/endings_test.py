@@ -6,7 +6,7 @@ from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsani
 
 # journal/decisions/operations-own-what-they-use.md
 destroys_what_it_has_lent = known_issue(
-    "program's error",
+    "wrong result", cause="program",
     trigger="A program, or its exception, destroys what an open call has borrowed: a buffer under "
             "`zero_copy` or the MPI drop-in, or [what a custom operation refers to](api.md#custom-operations).",
     effect="The other ranks get a wrong sum as a success.",
@@ -229,7 +229,7 @@ class Unwinding(JobTest):
 
     # journal/bugs/exception-destroys-a-buffer.md
     @known_issue(
-        "program's error",
+        "wrong result", cause="program",
         trigger="A thread begins a call on a buffer that another thread's exception has already "
                 "destroyed.",
         effect="The other ranks get a wrong sum as a success.",

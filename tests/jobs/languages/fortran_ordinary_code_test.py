@@ -35,7 +35,7 @@ class AFailedFortranBatch(FortranTest):
 
     # journal/bugs/fortran-skip-leaks-allocations.md
     @known_issue(
-        "limit",
+        "memory",
         trigger="A Fortran batch fails while its routines have local allocations.",
         effect="They leak, each time.",
         way_round="Allocate outside the batch, or give its calls an `outcome`.")

@@ -29,7 +29,7 @@ class Fortran(FortranTest):
         self.check("buffers", "empty_parts")
 
     @shows_only_with("gfortran")
-    @known_issue("limit",
+    @known_issue("hang or refusal", cause="compiler",
                  trigger="With gfortran, each of a call's buffers is an empty part or expression, or like `a(5:3)`.",
                  effect="They look like assumed-size arrays, and are refused.", way_round="Pass `a(1:0)`.")
     def test_both_buffers_may_be_empty_parts(self) -> None:
@@ -61,7 +61,7 @@ class Fortran(FortranTest):
     def test_a_call_takes_a_part_of_an_array_that_only_equals_an_open_requests_output(self) -> None:
         self.check("buffers", "part_of_another_array")
 
-    @known_issue("program's error",
+    @known_issue("wrong result", cause="program",
                  trigger="A Fortran call uses part of an open request's output, which the compiler passes as a copy, "
                          "such as `sums%re`.",
                  effect="It is not `refused`. It succeeds on old values, or spoils a `zero_copy` request's result.",
@@ -75,7 +75,7 @@ class Fortran(FortranTest):
     def test_a_routine_may_return_with_a_request_open_on_an_argument_of_assumed_shape(self) -> None:
         self.check("buffers", "started_by_a_wrapper")
 
-    @known_issue("program's error",
+    @known_issue("wrong result", cause="program",
                  trigger="A Fortran routine returns with a request open on its argument, which the caller passed as a "
                          "copy, such as `field(1, :)` for `x(n)`.",
                  effect="The request succeeds, and writes its result into the freed copy, which can crash the rank.",
@@ -89,7 +89,7 @@ class Fortran(FortranTest):
         self.check("buffers", "reshaped")
 
     @shows_only_with("gfortran", oldest=13)
-    @known_issue("limit",
+    @known_issue("hang or refusal", cause="compiler",
                  trigger="From gfortran 13, a local array was allocated by `a = reshape(...)`, `pack` or the like.",
                  effect="Its spacing is left unset, so it can be refused as not contiguous.",
                  way_round="Allocate it first, and assign to `a(:)`.")
@@ -120,7 +120,7 @@ class Fortran(FortranTest):
     def test_a_communicator_can_decline_its_requests_copies(self) -> None:
         self.check("buffers", "declined_copies")
 
-    @known_issue("limit", trigger="A Fortran call has two buffers, and its output is not all zeros.",
+    @known_issue("memory", trigger="A Fortran call has two buffers, and its output is not all zeros.",
                  effect="The call holds a copy of the output, or is `refused`.", way_round="Zero it first.")
     def test_a_blocking_call_holds_no_copy_of_a_separate_output(self) -> None:
         self.check("buffers", "sum_without_a_copy")
@@ -139,7 +139,7 @@ class Fortran(FortranTest):
         self.check_stop("scope", "a request went out of scope")
 
     @shows_only_with("gfortran", newest=12)
-    @known_issue("compiler's bug",
+    @known_issue("wrong result", cause="compiler",
                  trigger="A Fortran program assigns over an open request, which gfortran 12 does not finalise.",
                  effect="The program is not stopped, and never hears that call's outcome.",
                  way_round="Wait for the request first.")

@@ -61,7 +61,7 @@ class Python(JobTest):
 
     # journal/bugs/python-long-integers.md
     @known_issue(
-        "limit",
+        "hang or refusal",
         trigger="Python's `allreduce` or `broadcast` is given an integer of over 1,023 bits.",
         effect="It is refused.",
         way_round="Send its bytes.")

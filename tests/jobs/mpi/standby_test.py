@@ -90,7 +90,7 @@ class DropIn(JobTest):
 
     # journal/bugs/mpi-own-operation-not-compared.md
     @known_issue(
-        "program's error",
+        "wrong result", cause="program",
         trigger="MPI ranks give one reduction different mpi4py operations, or code made at run "
                 "time, that differ only in some one-byte parts of a longer element.",
         effect="The call succeeds, as it does without the drop-in.",

@@ -286,7 +286,7 @@ class HeldOperation(JobTest):
 
 # journal/bugs/operations-share-scratch-space.md
 operations_hold_each_other_up = known_issue(
-    "limit",
+    "hang or refusal",
     trigger="A custom operation is slow, or waits for another call with one, as for a lock that "
             "is held across that call.",
     effect="It holds up its rank's other custom operations. If it waits for one, both hang, even "

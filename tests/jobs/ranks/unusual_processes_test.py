@@ -68,7 +68,7 @@ class UnusualProcess(JobTest):
     @unsanitized
     # journal/bugs/late-ranks-failures-pile-up.md
     @known_issue(
-        "limit",
+        "memory",
         trigger="A rank makes no calls while failures pile up for it.",
         effect="Its node keeps 8 bytes for each that differs from the one before, and about 200 "
                "if it is like none of the last thousand.",
@@ -79,7 +79,7 @@ class UnusualProcess(JobTest):
     @unsanitized
     # journal/bugs/late-ranks-failures-pile-up.md
     @known_issue(
-        "limit",
+        "memory",
         trigger="A program opens subgroups without end.",
         effect="To refuse a name that is used again, a node keeps 8 to 16 bytes for each, and "
                "about 200 for one that failed.",

@@ -11,7 +11,8 @@ ROW = "| It rains. | It is late. | Wait. |\n"
 
 
 class KnownIssues(JobTest):
-    def run_tool_on(self, script, succeeds=True):
+    def run_tool_on(self, script, succeeds=True, untested=""):
+        (self.folder / "untested-issues.toml").write_text(untested)
         (self.folder / "some_test.py").write_text(script)
         (self.folder / "README.md").write_text("# Before\n\n## Known issues\n\n- Mended.\n\n## After\n")
         said = self.execute(TOOL, "--tests", self.folder, *OUTPUTS, succeeds=succeeds)
@@ -29,22 +30,26 @@ class KnownIssues(JobTest):
         page = self.run_tool_on(f"class A:\n  @{MARK}\n  def test_a(self): pass\n")
         self.assertIn(ROW, page.split("## Delays")[1].split("##")[0])
 
-    def test_the_readme_lists_wrong_results_and_counts_the_rest(self) -> None:
+    def test_the_readme_has_a_line_for_every_bug_with_the_worst_first(self) -> None:
         wrong = MARK.replace("delay", "wrong result").replace("It rains.", "It [snows](sky.md). It blows.")
-        self.run_tool_on(f"@{wrong}\ndef a(): pass\n@{MARK}\ndef b(): pass\n")
+        self.run_tool_on(f"@{MARK}\ndef a(): pass\n@{wrong}\ndef b(): pass\n",
+                         untested='["lost data"]\nseen = ["It hails."]\nsuspected = ["It thaws."]')
         readme = (self.folder / "README.md").read_text()
-        self.assertRegex(readme, r"(?s)^# Before\n.*\n- It snows\. It blows\. It is late\.\n.* 1 other.*\n## After\n$")
-        self.assertNotIn("Mended", readme)
-        self.assertNotIn("It rains", readme)
+        self.assertEqual([line for line in readme.splitlines() if line.startswith(("- ", "#"))],
+                         ["# Before", "## Known issues", "- It snows. It blows. It is late.", "- *No test:* It hails.",
+                          "- *Suspected:* It thaws.", "- It rains. It is late.", "## After"])
 
-    def test_the_readme_says_so_if_no_wrong_result_is_known(self) -> None:
-        self.run_tool_on(f"@{MARK}\ndef a(): pass\n")
-        self.assertIn("No known bug gives a wrong result", (self.folder / "README.md").read_text())
+    def test_a_programs_error_is_listed_under_what_it_does_and_says_whose_it_is(self) -> None:
+        mark = MARK.replace('"delay"', '"wrong result", cause="program"')
+        self.run_tool_on(f"@{mark}\ndef a(): pass\n")
+        self.assertIn("**Wrong results**\n\n- It rains. It is late. The cause is an error in the program.\n",
+                      (self.folder / "README.md").read_text())
 
-    def test_a_limit_has_no_row_and_is_not_counted(self) -> None:
-        page = self.run_tool_on(f"@{MARK.replace('delay', 'limit')}\ndef a(): pass\n")
-        self.assertNotIn(ROW, page)
-        self.assertIn("has 0 other issues", (self.folder / "README.md").read_text())
+    def test_no_heading_hides_a_bug(self) -> None:
+        script = f"@{MARK.replace('delay', 'limit')}\ndef a(): pass\n"
+        self.assertIn("must be one of", self.run_tool_on(script, succeeds=False))
+        self.assertIn("must be one of", self.run_tool_on("", succeeds=False, untested='[limit]\nseen = ["It hails."]'))
+        self.assertIn("must be one of", self.run_tool_on("", succeeds=False, untested='[delay]\nrare = ["It hails."]'))
 
     def test_tests_that_share_a_mark_make_one_row(self):
         page = self.run_tool_on(f"late = {MARK}\n@late\ndef a(): pass\n@late\ndef b(): pass\n")
