@@ -10,7 +10,6 @@
 #include "launch/files/spool.hpp"
 #include "launch/input/standard_input.hpp"
 #include "launch/process/held_program.hpp"
-#include "launch/process/warnings.hpp"
 #include "os/unavailable.hpp"
 
 namespace gridcast::launch {
@@ -35,6 +34,7 @@ JobHost::JobHost(const JobSpec& job)
             job.named && config::this_task()) {
   job_.host = this;
   if (job.named) job.named->life = storage::random_name();
+  if (job.named && !job.named->verdicts.empty()) written_warning_.emplace(job.named->verdicts);
 }
 
 int JobHost::run(const std::function<int(const JobSpec&)>& launch) {
@@ -72,6 +72,7 @@ void JobHost::step(const std::function<int(const JobSpec&)>& launch) {
 }
 
 void JobHost::look(bootstrap::Mailbox* mailbox) {
+  if (written_warning_ && written_warning_->take()) host_.hear_stop_signal();
   facts_.order = mailbox != nullptr ? mailbox->stop_order() : std::nullopt;
   facts_.stops_at_checkpoint =
       mailbox != nullptr && mailbox->read(bootstrap::Mailbox::kStopAtCheckpoint);

@@ -6,6 +6,7 @@
 #include "launch/cluster/standby_folder.hpp"
 #include "launch/host/host.hpp"
 #include "launch/named/disk_worker.hpp"
+#include "launch/process/warnings.hpp"
 
 namespace gridcast::launch {
 
@@ -46,6 +47,7 @@ class JobHost : private HostActions {
   std::unique_ptr<Roster> roster_;
   bool is_first_host_ = false;
   std::shared_ptr<StandbyFolder> folder_;  // While it has no place.
+  std::optional<WrittenWarning> written_warning_;
   HostMachine host_;
 };
 

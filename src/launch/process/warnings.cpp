@@ -4,6 +4,7 @@
 #include <atomic>
 #include <csignal>
 #include <span>
+#include <thread>
 
 #include "launch/process/child.hpp"
 
@@ -38,10 +39,27 @@ std::vector<int> interruptions() {
   return ignores_hangups() ? std::vector{SIGINT, SIGTERM} : std::vector{SIGHUP, SIGINT, SIGTERM};
 }
 
+// The folder is listed, since NFS remembers that a file was not there.
+bool has_warning(const std::filesystem::path& folder) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename() == "warning") return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void catch_warnings() { count_from_now_on(kWarnings); }
 std::vector<int> warnings_since_last_call() { return take(kWarnings); }
+
+WrittenWarning::WrittenWarning(const std::filesystem::path& folder) {
+  std::thread([folder, has_come = has_come_] {
+    while (!has_warning(folder)) std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    *has_come = true;
+  }).detach();
+}
 
 CaughtInterruptions::CaughtInterruptions() : kinds_(interruptions()) { count_from_now_on(kinds_); }
 
