@@ -350,6 +350,11 @@ void check_mpi(const launch::JobSpec& job) {
     throw std::invalid_argument(
         "--mpi: such a job needs every rank, so a node that is declared dead needs a spare");
   }
+  if (std::ranges::count(job.program, ":") > 0) {
+    throw std::invalid_argument(
+        "--mpi starts one program, and would not take `:` as mpirun does. For several, give "
+        "--programs-differ and a script that chooses by OMPI_COMM_WORLD_RANK or PMI_RANK");
+  }
   launch::mpi_variables(job.mpi);  // These two say what this installation lacks.
   if (job.mpi == launch::MpiHost::openmpi) launch::pmix_program();
 }

@@ -16,7 +16,9 @@
 #include "launch/files/job_locator.hpp"
 #include "launch/files/launcher_process.hpp"
 #include "launch/files/spool.hpp"
+#include "launch/host/remembered_run.hpp"
 #include "launch/job_host.hpp"
+#include "launch/mpi/idle_nodes.hpp"
 #include "launch/mpi/mpi_ranks.hpp"
 #include "launch/mpi/preparation.hpp"
 #include "launch/named/errand_runner.hpp"
@@ -255,7 +257,7 @@ class Launcher::Parts : private PlaceActions {
     InputFacts heard;
     InputFacts stored;
     for (const LauncherStatus& status : context_.statuses()) {
-      heard.add(status.input);
+      if (!remembers_another_run(context_, status)) heard.add(status.input);
       if (status.named.disk.listing.run == run) stored.add(status.named.disk.input);
     }
     if (offer) heard.add(stored);
@@ -314,6 +316,7 @@ class Launcher::Parts : private PlaceActions {
 
   void tend_ranks() {
     errands_.tick();
+    if (mpi_) idle_nodes_.tick(*mpi_, own_.stopped || is_interrupted());
     if (own_.joined) share_.note_first_map();
     if (ticks_ % kTendTicks == 0)
       share_.tend(context_.any(&LauncherStatus::finishing),
@@ -509,6 +512,7 @@ class Launcher::Parts : private PlaceActions {
   ErrandRunner errands_{context_};
   RetiredNodes retired_nodes_{context_};
   HostWatch host_watch_{context_, std::bind_front(&Parts::move_machine, this)};
+  IdleNodes idle_nodes_{context_};
   std::optional<MpiRanks> mpi_;
   std::optional<Preparation> preparation_;
   std::optional<AdminClient> nodes_;  // In a named run.

@@ -3,6 +3,8 @@
 // Each rank writes restart-STEP-RANK every 10 steps, and in the step in which any has had SIGUSR1.
 //
 // usage: restarting_model [abort|crash|quit], which rank 1 then does in its first step
+//        restarting_model slow, which takes SIGTERM too, and needs 2 s for the step that it comes
+//        in
 #include <mpi.h>
 
 #include <chrono>
@@ -49,6 +51,8 @@ std::uint64_t advance(std::uint64_t state, int rank, int size) {
 
 int main(int count, char** words) {
   std::signal(SIGUSR1, [](int) { has_had_signal = 1; });
+  const bool is_slow = count > 1 && words[1] == std::string("slow");
+  if (is_slow) std::signal(SIGTERM, [](int) { has_had_signal = 1; });
   MPI_Init(&count, &words);
   int rank = 0;
   int size = 0;
@@ -57,11 +61,12 @@ int main(int count, char** words) {
   std::uint64_t step = number_in("start", 0);
   std::uint64_t state = step == 0 ? rank : number_in(restart_file(step, rank), 0);
   std::cout << "rank " << rank << " of " << size << " begins from " << step << '\n' << std::flush;
-  if (count > 1 && rank == 1) fail(words[1]);
+  if (count > 1 && rank == 1 && !is_slow) fail(words[1]);
   for (int wishes[2] = {}; wishes[0] == 0 && wishes[1] == 0;) {
     state = advance(state, rank, size);
     ++step;
     wishes[0] = has_had_signal;
+    if (is_slow && wishes[0] != 0) std::this_thread::sleep_for(std::chrono::seconds(2));
     wishes[1] = step >= number_in("end", UINT64_MAX) ? 1 : 0;
     MPI_Allreduce(MPI_IN_PLACE, wishes, 2, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     if (step % 10 == 0 || wishes[0] != 0) save(step, rank, state);

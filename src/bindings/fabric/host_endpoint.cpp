@@ -8,13 +8,14 @@
 #include <utility>
 
 #include "ending.hpp"
+#include "gridcast/compared_builds.hpp"
 #include "gridcast/message_queue.hpp"
 #include "open_mpi.hpp"
 
 namespace gridcast::ofi {
 namespace {
 
-using namespace std::chrono_literals;
+using namespace std::literals;
 
 // A sleep ends with a message. It begins short if the host may be waiting for something else, such
 // as a file or another thread. Waking in vain cost MITgcm a fifth of its CPU time on a busy
@@ -35,6 +36,19 @@ Communicator duplicate(Communicator& world, std::string_view name) {
   return copy.communicator.value();
 }
 
+// Every rank gets the same answer, so none leaves MPI_Init. The launcher sets that variable for a
+// job that was given --programs-differ.
+void require_one_build(Communicator& world) {
+  const ComparedBuilds builds = compare_builds(world);
+  require_success(builds.outcome);
+  const char* const may_differ = std::getenv("GRIDCAST_MPI_PROGRAMS_DIFFER");
+  if (!builds.odd_pair || (may_differ != nullptr && may_differ == "true"sv)) return;
+  refuse_job(
+      fmt::format("rank {} and rank {} run different builds of the program, its scripts or its "
+                  "libraries. If that is on purpose, give all of the job --programs-differ",
+                  builds.odd_pair->first, builds.odd_pair->second));
+}
+
 }  // namespace
 
 HostEndpoint::HostEndpoint(Communicator world)
@@ -46,6 +60,7 @@ HostEndpoint::HostEndpoint(Communicator world)
     refuse_job("all ranks need the drop-in in LD_PRELOAD, or none: " + alike.message());
   require_success(alike);
   require_drop_in_for("MPI_Init");
+  require_one_build(world_);
 }
 
 ssize_t HostEndpoint::send(const Posting& posting) {

@@ -4,6 +4,7 @@
 
 #include "launch/host/meant_run.hpp"
 #include "launch/host/place_keeper.hpp"
+#include "launch/host/remembered_run.hpp"
 #include "launch/host/run_pause.hpp"
 #include "launch/host/spoilers.hpp"
 #include "observe/wording.hpp"
@@ -89,6 +90,7 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
     all_have_come = all_have_come && disk.is_read;
     if (first_beats_[at] == 0) first_beats_[at] = status.beat;
     if (disk.listing.run != 0 && disk.listing.run != survey.run) continue;
+    if (remembers_another_run(launcher_, status)) continue;
     if (describes_better(disk, survey.described)) survey.described = disk;
     survey.newest_claim = std::max(survey.newest_claim, disk.listing.newest_claim);
     last_fruitful = std::max(last_fruitful, disk.last_fruitful);
@@ -139,6 +141,8 @@ std::optional<StartVerdict> AttemptGathering::consider_offers() {
   const HeardOffer* heard = launcher_.gossip.newest_offer();
   if (!heard) return std::nullopt;
   const AttemptOffer& offer = heard->offer;
+  if (const std::string why = objection_to_run(named_, offer.run); !why.empty())
+    return StartVerdict{Outcome::refused, why};
   if (offer.command != own_.command) return StartVerdict{Outcome::refused, another_command()};
   if (own_.disk.listing.run != 0 && own_.disk.listing.run != offer.run)
     return StartVerdict{Outcome::refused, another_run(named_)};
@@ -162,6 +166,7 @@ std::optional<StartVerdict> AttemptGathering::consider_offers() {
 
 std::string AttemptGathering::objection(const Survey& survey) const {
   const bool all_have_come = std::ranges::all_of(launcher_.statuses(), has_read_its_disk);
+  if (std::string why = objection_to_run(named_, survey.run); !why.empty()) return why;
   const DiskReport& described = survey.described;
   if (described.command == 0) {
     // With standbys, a place's report may be from a host that had it earlier.

@@ -47,6 +47,9 @@ struct Introduction {
   }
 };
 
+// Of a machine in a job with --mpi. See mpi/idle_nodes.hpp.
+enum class MpiRanksState : std::uint8_t { none, running, ending };
+
 struct LauncherStatus {
   std::uint64_t beat = 0;  // Orders one machine's standings. 0: it has not come.
   std::uint64_t life = 0;
@@ -67,6 +70,7 @@ struct LauncherStatus {
   bool any_ended = false;            // Of its processes, so that the others take a census.
   bool had_a_last_life = false;      // These two are for StrandedWatch::may_begin_afresh().
   bool has_a_survivor = false;
+  MpiRanksState mpi_ranks = MpiRanksState::none;
   MajorityReport census;
   Epoch casting_vote{};                       // The last map whose vote it keeps.
   std::optional<NodeCount> stranded;          // Why it has stopped, if that is why.
@@ -82,8 +86,8 @@ struct LauncherStatus {
   auto fields() {
     return std::tie(beat, life, identity, port, has_tried_disk, has_met_all, began, joining, joined,
                     left, idle, finishing, stopped, stops_at_checkpoint, cut_short, any_ended,
-                    had_a_last_life, has_a_survivor, census, casting_vote, stranded, order,
-                    refused_by, saw_the_end, ended_without, input, named, errand, replies);
+                    had_a_last_life, has_a_survivor, mpi_ranks, census, casting_vote, stranded,
+                    order, refused_by, saw_the_end, ended_without, input, named, errand, replies);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

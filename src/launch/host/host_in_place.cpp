@@ -3,6 +3,7 @@
 
 #include "launch/host/host.hpp"
 #include "launch/host/meant_run.hpp"
+#include "launch/host/remembered_run.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -124,6 +125,7 @@ void HostMachine::watch_attempt() {
   Attempt& attempt = *launch_->attempt;
   ++attempt.ticks;
   attempt.pause.listen();
+  note_remembered_run(held);
   hear_progress(held);
   if (state_ == HostState::seeking) find_pause(held);
   if (named_->is_paused && state_ < HostState::leaving) enter_leaving();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/host/founders.hpp"
+#include "launch/host/remembered_run.hpp"
 #include "membership/takeover.hpp"
 #include "observe/wording.hpp"
 
@@ -21,6 +22,7 @@ constexpr std::size_t kTicksForRival = ticks_in(std::chrono::seconds(7));
 void hear_progress(const HeldPlace& launcher) {
   Progress& known = launcher.job.named->progress;
   for (const LauncherStatus& status : launcher.statuses()) {
+    if (remembers_another_run(launcher, status)) continue;
     if (status.named.progress.attempt > known.attempt) known = status.named.progress;
   }
   launcher.own.named.progress = known;

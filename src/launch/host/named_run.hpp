@@ -102,13 +102,14 @@ struct NamedRun {
   bool has_seen_it_run = false;
   bool was_refused_for_no_record = false;
 
-  std::uint64_t last_run = 0;       // Of `last_attempt`.
-  storage::AttemptId last_attempt;  // In which this machine started ranks,
-  bool has_failed = false;          // and whether a rank failed in it, or aborted.
-  bool has_lacked_input = false;    // In its last attempt, rank 0 went to a machine without that.
-  Time last_change;                 // When its ranks last started or ended.
-  bool has_given_up = false;        // That attempt.
-  bootstrap::LoadedCode loaded;     // By its ranks in that attempt, if it had no first map.
+  std::uint64_t remembered_run = 0;  // See remembered_run.hpp.
+  std::uint64_t last_run = 0;        // Of `last_attempt`.
+  storage::AttemptId last_attempt;   // In which this machine started ranks,
+  bool has_failed = false;           // and whether a rank failed in it, or aborted.
+  bool has_lacked_input = false;     // In its last attempt, rank 0 went to a machine without that.
+  Time last_change;                  // When its ranks last started or ended.
+  bool has_given_up = false;         // That attempt.
+  bootstrap::LoadedCode loaded;      // By its ranks in that attempt, if it had no first map.
   Duration claim_patience = std::chrono::seconds(15);  // It doubles whenever it has run out.
   // Attempts in a row in which the program failed soon. It may have saved the same state in each.
   std::uint64_t early_failures = 0;
@@ -178,7 +179,8 @@ enum class InputSupply : std::uint8_t { will_do, lacking, refused };
 // Part of a LauncherStatus.
 struct AttemptStatus {
   std::uint64_t command = 0;  // A checksum of the one that this launcher was given.
-  std::uint64_t life = 0;     // As in NamedRun.
+  std::uint64_t life = 0;     // These two are as in NamedRun.
+  std::uint64_t remembered_run = 0;
   std::uint64_t early_failures = 0;
   DiskReport disk;
   std::string lack_of_disks;          // As the leader, which alone can tell.
@@ -202,10 +204,10 @@ struct AttemptStatus {
 
   bool operator==(const AttemptStatus&) const = default;
   auto fields() {
-    return std::tie(command, life, cannot_start, spoilers, early_failures, disk, lack_of_disks,
-                    has_claimed, is_won, records_written, health, disk_stalls, is_ending, has_ended,
-                    is_end_recorded, knows_the_end, input, had_no_input, own_input, is_preparing,
-                    had_mpi_ranks_in, progress);
+    return std::tie(command, life, remembered_run, cannot_start, spoilers, early_failures, disk,
+                    lack_of_disks, has_claimed, is_won, records_written, health, disk_stalls,
+                    is_ending, has_ended, is_end_recorded, knows_the_end, input, had_no_input,
+                    own_input, is_preparing, had_mpi_ranks_in, progress);
   }
 };
 

@@ -1,5 +1,7 @@
 #include "launch/host/spoilers.hpp"
 
+#include "launch/host/remembered_run.hpp"
+
 namespace gridcast::launch {
 namespace {
 
@@ -61,8 +63,10 @@ void SpoilerWatch::conclude() const {
 
 std::vector<bool> without_spoilers(const HeldPlace& launcher, std::vector<bool> machines) {
   std::set<std::string_view> blamed;
-  for (const LauncherStatus& status : launcher.statuses())
-    blamed.insert(status.named.spoilers.begin(), status.named.spoilers.end());
+  for (const LauncherStatus& status : launcher.statuses()) {
+    if (!remembers_another_run(launcher, status))
+      blamed.insert(status.named.spoilers.begin(), status.named.spoilers.end());
+  }
   for (std::size_t at = 0; at < machines.size(); ++at) {
     if (blamed.contains(launcher.layout.machines[at].name)) machines[at] = false;
   }

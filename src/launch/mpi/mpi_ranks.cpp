@@ -22,8 +22,10 @@ void MpiRanks::seat(const Holders::Moves& seats, RunId run) {
   const RankTable table(job_.map.shape(), job_.ranks_per_node,
                         seats.empty() ? first : Holders(first.spares(), seats));
   for (const ProcessNumber process : layout_.ranks) {
-    if (const std::optional<Rank> rank = table.rank_of(table.process(process)))
-      ranks_.push_back(unstarted_[process] = *rank);
+    const std::optional<Rank> rank = table.rank_of(table.process(process));
+    if (!rank) continue;
+    ranks_.push_back(unstarted_[process] = *rank);
+    nodes_with_ranks_.insert(table.process(process).node);
   }
   if (ranks_.empty()) return;
   std::ranges::sort(ranks_);
@@ -44,6 +46,8 @@ Rank MpiRanks::adapt(CommandLine& command, ProcessNumber process) {
   const Rank rank = seat.mapped();
   command.without = variables_of_other_starters();
   for (const auto& [name, value] : variables_) command.variables[name] = value;
+  // For the provider, since the launcher has given `programs-differ` to all, for the spares' sake.
+  command.variables["GRIDCAST_MPI_PROGRAMS_DIFFER"] = layout_.programs_differ ? "true" : "false";
   if (job_.mpi == MpiHost::openmpi) {  // For scripts that were written for its mpirun.
     command.variables["OMPI_COMM_WORLD_RANK"] = std::to_string(rank);
     command.variables["OMPI_COMM_WORLD_SIZE"] = std::to_string(job_.ranks().size());
@@ -87,7 +91,9 @@ void MpiRanks::judge(const ProcessInfo& process, Exit& exit, bool is_job_ending)
   std::string how = exit.describe();
   const auto stage =
       static_cast<MpiStage>(mailbox_.read_number(note_of_mpi_stage(process.rank)).value_or(0));
-  if (exit.status() == 0 && stage != MpiStage::finalized) {
+  // MPICH tells its server only in an exit handler, which may have run before the program's.
+  const bool has_left = mailbox_.read(bootstrap::Mailbox::left(process.number)).has_value();
+  if (exit.status() == 0 && stage != MpiStage::finalized && !has_left) {
     exit.code = 1;
     // A program of another MPI would have run as a job of one rank.
     how = stage == MpiStage::initialized

@@ -5,6 +5,8 @@
 // machine that comes later.
 #pragma once
 
+#include <set>
+
 #include "bootstrap/mailbox.hpp"
 #include "launch/layout.hpp"
 #include "launch/mpi/preparation.hpp"
@@ -19,6 +21,8 @@ class MpiRanks {
 
   void hear(std::string_view line) { fences_.hear(line); }  // What any launcher has published.
   void seat(const Holders::Moves& seats, RunId run);        // Not on a machine that comes later.
+
+  bool has_ranks(NodeId node) const { return nodes_with_ranks_.contains(node); }
 
   // Makes the program's command that of this process, and returns its rank, or kNoRank.
   Rank adapt(CommandLine& command, ProcessNumber process);
@@ -40,6 +44,7 @@ class MpiRanks {
   const std::map<std::string, std::string> variables_;
   std::map<ProcessNumber, Rank> unstarted_;
   std::vector<Rank> ranks_;  // This machine's, ascending.
+  std::set<NodeId> nodes_with_ranks_;
   std::unique_ptr<StartServer> server_;
   std::string check_of_end_;
   std::uint64_t named_run_ = 0;

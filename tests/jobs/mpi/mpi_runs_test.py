@@ -3,12 +3,13 @@ import functools
 import operator
 import os
 import re
+import shutil
 import signal
 import sys
 from collections.abc import Iterable
 from pathlib import Path
 
-from harness import GRIDCAST, PATIENCE, SOURCE, JobTest, Process, main, unsanitized, within
+from harness import GRIDCAST, PATIENCE, SOURCE, JobTest, Process, main, unsanitized, wait_until, within
 
 SAVED = 75
 # The newest step of which all four ranks have a file.
@@ -83,6 +84,20 @@ class AnMpiJob(MpiTest):
         for flags, why in ((("--restarts", 1), "make it a named run"), (("--dead", 1), "needs a spare")):
             self.assertIn(why, self.assertEnds(self.launch("--mpi", "openmpi", *flags, "--grid", "2x2", "true"), 2))
 
+    def test_of_two_programs_as_mpirun_takes_them_is_refused(self) -> None:
+        job = self.launch("--mpi", "openmpi", "--grid", "1x2", "--", self.model, ":", self.model)
+        self.assertIn("--mpi starts one program", self.assertEnds(job, 2))
+        self.assertNotIn("begins", job.output())
+
+    def test_keeps_its_idle_nodes_until_its_ranks_have_saved_on_a_signal_to_all_launchers(self) -> None:
+        jobs = [self.launch("--mpi", "openmpi", "--grid", "1x3", "--wrap", "false", "--spares", "1,", "--grace-period",
+                            f"{PATIENCE}s", *self.cluster(machine, 3), "--", self.model, "slow") for machine in range(3)]
+        self.assertTrue(within(PATIENCE, (self.folder / "restart-10-1").exists))
+        for job in reversed(jobs):
+            job.signal(signal.SIGTERM)
+        self.assertNotIn(None, [job.exit_code() for job in jobs])
+        self.assertEqual("".join(job.output() for job in jobs).count("has had its signal"), 2)
+
     def test_that_lacks_the_flag_is_warned_of(self) -> None:
         job = self.launch("--grid", "1x2", "--", self.model)
         self.assertTrue(job.says("For one job, add --mpi"))
@@ -97,6 +112,12 @@ class AnMpiJob(MpiTest):
             pmix.PMIx_Abort(5, b"", None, 0)"""
         job = self.launch("--mpi", "openmpi", "--grid", "1x1", "--", sys.executable, "-c", rank)
         self.assertIn("gridcast: PMIx: a last word", self.assertEnds(job, 5))
+
+    def test_for_mpich_has_finished_if_its_ranks_have_left_without_telling_pmi(self) -> None:
+        """MPICH 5 does so if an exit handler calls MPI_Finalize. A native program stands in for its provider."""
+        rank = 'echo "cmd=init pmi_version=1" >&"$PMI_FD"; read -r _ <&"$PMI_FD"; exec env -u LD_PRELOAD "$0"'
+        self.assertEnds(self.launch("--mpi", "mpich", "--grid", "1x2", "--", "bash", "-c", rank,
+                                    self.built("examples/sum_c")))
 
     def test_for_mpich_trades_values_between_machines_by_pmi(self) -> None:
         """Debian's MPICH cannot use a provider, so this rank speaks the protocol itself."""
@@ -127,10 +148,10 @@ class ANamedMpiRun(MpiTest):
                       "--", self.model, *words)
         self.assertEnds(self.command("create", 0))
 
-    def command(self, verb: str, machine: int, *flags: object) -> Process:
+    def command(self, verb: str, machine: int, *flags: object, **variables: str) -> Process:
         hosts = self.cluster(machine, self.machines) if self.machines > 1 else []
         return self.spawn(GRIDCAST, verb, "--job-name", "sea", "--checkpoint-folder", "record",
-                          "--state", f"state-{machine}", *hosts, *flags, *self.flags)
+                          "--state", f"state-{machine}", *hosts, *flags, *self.flags, variables=variables)
 
     def resume(self, machines: Iterable[int]) -> None:
         for machine in machines:
@@ -224,6 +245,38 @@ class ANamedMpiRun(MpiTest):
                 self.assertIn(f"has had its signal at {self.newest_step()}\n", output)
         self.resume(range(2))
         self.assert_finishes_with_the_same_bits()
+
+    def test_keeps_its_idle_nodes_until_its_ranks_have_saved_at_a_stop(self) -> None:
+        self.create(3, "--wrap", "false", "--spares", "2,3", "--grace-period", f"{PATIENCE}s", words=["slow"])
+        self.resume(range(3))
+        self.assert_gains_steps()
+        self.assertEnds(self.spawn(GRIDCAST, "stop", "--at-checkpoint", "state-1"))
+        for process in self.running.values():
+            self.assertEnds(process, SAVED)
+        self.assertEqual(self.output().count(f"has had its signal at {self.newest_step()}\n"), 4, self.output())
+
+    def test_takes_nothing_from_a_launcher_of_an_earlier_run_of_its_name(self) -> None:
+        self.create(3, "--spares", "row", "--attempts", 2, prepare=f"test ! -e refuse && {{ {PREPARE}; }}")
+        self.resume(range(3))
+        self.assert_gains_steps()
+        self.kill_a_rank()  # The leftover's attempt is then newer than any of the new run's.
+        self.running[0].must_say("attempt 2 begins from")
+        self.assert_gains_steps()
+        for machine in 0, 1:
+            self.running[machine].end()
+        leftover = self.running[2]
+        wait_until(lambda: "have not come" in leftover.output().split("attempt 2 of")[-1], "it to wait for the others")
+        leftover.signal(signal.SIGSTOP)
+        shutil.rmtree(self.folder / "record")
+        (self.folder / "refuse").touch()
+        (elsewhere := self.folder / "elsewhere").mkdir()  # On its own machine, `create` would not see the leftover.
+        self.assertEnds(self.command("create", 0, TMPDIR=str(elsewhere)))
+        self.resume([0, 1])
+        leftover.signal(signal.SIGCONT)
+        self.assertIn("has been created anew", self.assertEnds(leftover, 2))
+        self.resume([2])
+        for process in self.running.values():
+            self.assertNotIn("begins from", self.assertEnds(process, 1))
 
     def test_saves_on_slurms_warning_and_goes_on_once_it_is_requeued(self) -> None:
         self.create(1)
