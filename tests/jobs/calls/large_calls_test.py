@@ -5,7 +5,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import GRIDCAST, CannotRun, JobTest, Process, known_issue, main, unsanitized, wait_until, within
+from harness import GRIDCAST, CannotRun, JobTest, Process, known_issue, main, symptom, unsanitized, wait_until, within
 
 LEADERS_MEGABYTES = 48  # See docs/settings.md.
 
@@ -115,7 +115,8 @@ class ALeadersMemory(JobTest):
         effect="A leader can exceed its 48 MiB: 59 as measured, with two ranks and link threads.",
         way_round="Leave 100 MiB free, or sum the vector in parts.")
     def test_has_room_for_the_windows_of_a_long_sum_by_rows_and_columns(self) -> None:
-        self.assertLessEqual(self.windows("sum", 1, "row-column"), self.FOR_WINDOWS)
+        with symptom(r"^\d\d not less than or equal to"):
+            self.assertLessEqual(self.windows("sum", 1, "row-column"), self.FOR_WINDOWS)
 
 
 if __name__ == "__main__":

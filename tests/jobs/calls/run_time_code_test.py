@@ -2,7 +2,7 @@
 import platform
 import sys
 
-from harness import BUILD, SOURCE, JobTest, known_issue, main, unsanitized
+from harness import BUILD, SOURCE, JobTest, known_issue, main, symptom, unsanitized
 
 SUM = """
 #include <gridcast/gridcast.h>
@@ -99,7 +99,8 @@ class RunTimeCode(JobTest):
         way_round="Give it a signature.")
     def test_one_that_all_ranks_give_needs_none(self):
         script = CALLBACKS.replace("multiply if library.join() == 0", "add if library.join() == 0")
-        self.check(SUM, ["-shared", "-fPIC"], [sys.executable, "-c", script], "a sum, a sum")
+        with symptom("(?s)^0 != 4 .*made at run time needs a signature"):
+            self.check(SUM, ["-shared", "-fPIC"], [sys.executable, "-c", script], "a sum, a sum")
 
 
 if __name__ == "__main__":

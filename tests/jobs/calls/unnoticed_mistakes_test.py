@@ -1,7 +1,7 @@
 """Mistakes of a program's that should fail its call, and that give a success instead."""
 import signal
 
-from harness import JobTest, known_issue, main
+from harness import JobTest, known_issue, main, symptom
 
 
 class UnnoticedMistakes(JobTest):
@@ -12,7 +12,8 @@ class UnnoticedMistakes(JobTest):
         effect="The call succeeds with a mixture.",
         way_round="Give `custom()` those values as its table.")
     def test_operations_whose_captures_differ_mismatch(self) -> None:
-        self.check_mismatch("captures")
+        with symptom("'got none' unexpectedly found"):
+            self.check_mismatch("captures")
 
     def test_operations_whose_tables_differ_mismatch(self) -> None:
         self.check_mismatch("tables")

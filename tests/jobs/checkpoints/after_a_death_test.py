@@ -4,7 +4,8 @@ import re
 import signal
 import sys
 
-from harness import GRIDCAST, SOURCE, CannotRun, JobTest, Process, known_issue, main, unsanitized, wait_until, within
+from harness import (GRIDCAST, SOURCE, CannotRun, JobTest, Process, known_issue, main, symptom, unsanitized, wait_until,
+                     within)
 
 PROGRAMS = SOURCE / "tests/jobs/python"
 
@@ -51,7 +52,8 @@ class AModelOutlivesADeath(JobTest):
         effect="Some ranks skip that call while others wait in it, and the job may hang.",
         way_round="[Claim](batches.md#calls-on-other-communicators) that communicator.")
     def test_with_a_workers_sum_that_the_batch_has_not_claimed(self) -> None:
-        self.check_rows_sum("worker", seconds=5)
+        with symptom("^unexpectedly None"):
+            self.check_rows_sum("worker", seconds=5)
 
 
 def kill_after_a_save(job: Process, rank: int) -> None:

@@ -1,7 +1,7 @@
 """A started save that fails for a death, and is waited for only after the restore."""
 import sys
 
-from harness import SOURCE, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, JobTest, known_issue, main, symptom, unsanitized
 
 
 @unsanitized
@@ -17,7 +17,8 @@ class ALateWaitForASave(JobTest):
         job = self.launch("--grid", "2x3", "--spares", 2, "--checkpoints", "memory", "--",
                           sys.executable, SOURCE / "tests/jobs/python/waits_for_a_save_late.py")
         job.must_say("must restore")
-        self.assertEnds(job)
+        with symptom("the call is restore on .* but save on|the call is save on .* but restore on"):
+            self.assertEnds(job)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from harness import known_issue, main, unsanitized
+from harness import known_issue, main, symptom, unsanitized
 from troubled_run import TroubledRun
 
 STATE = 12 << 20
@@ -35,7 +35,8 @@ class AMachineWithOneRank(TroubledRun):
         self.plan(2, "--spares", 4, "--racks", "1x5", columns=5)
         self.steer("bytes", STATE)
         self.under_way()
-        self.assert_five_states_suffice(5)
+        with symptom(r"that is \d+\.\d times its state"):
+            self.assert_five_states_suffice(5)
 
     def test_has_all_the_copies_of_a_full_one_on_its_disk(self) -> None:
         self.plan(2, "--spares", 4, columns=5)

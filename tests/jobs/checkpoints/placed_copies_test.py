@@ -7,7 +7,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import GRIDCAST, CannotRun, JobTest, Process, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, CannotRun, JobTest, Process, known_issue, main, symptom, unsanitized, wait_until
 
 
 class SavingJob(JobTest):
@@ -192,7 +192,8 @@ class TwoRowsWithSparesInOne(SavingJob):
     @unsanitized
     @copies_pile_up
     def test_need_five_states_a_rank_with_three_spares(self) -> None:
-        self.need_five_states("3")
+        with symptom(r"that is \d+\.\d times its state"):
+            self.need_five_states("3")
 
     @unsanitized
     def test_need_only_two_more_for_each_copy_that_the_second_rows_one_rank_must_keep(self) -> None:
@@ -236,7 +237,8 @@ class MostRanksOnOneSide(SavingJob):
     @unsanitized
     @copies_pile_up
     def test_need_five_states_a_rank(self) -> None:
-        self.need_five_states("4", "--wrap=false", grid="1x9")
+        with symptom(r"that is \d+\.\d times its state"):
+            self.need_five_states("4", "--wrap=false", grid="1x9")
 
 
 if __name__ == "__main__":

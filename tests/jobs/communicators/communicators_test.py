@@ -1,7 +1,7 @@
 """Opening communicators from several threads, and finding them again after a restart."""
 import signal
 
-from harness import CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+from harness import CannotRun, JobTest, known_issue, main, symptom, unsanitized, wait_until
 
 
 class Communicators(JobTest):
@@ -48,7 +48,8 @@ class Communicators(JobTest):
         effect="Each is kept, and slows every recovery.",
         way_round="Reopen and drop them, or use the same name again.")
     def test_nor_do_those_that_each_have_a_name_of_their_own(self):
-        self.assertEqual(self.kept_after_rejoins("own_names"), 0)
+        with symptom(r"^\d\d? != 0"):
+            self.assertEqual(self.kept_after_rejoins("own_names"), 0)
 
     def test_a_rank_that_came_back_has_the_same_failure_each_time_that_it_asks_for_its_old_subgroup(self):
         output = self.assertEnds(self.launch("--grid", "2x2", "--", self.program("finding_communicators"), "ask_twice"))
@@ -85,7 +86,8 @@ class Communicators(JobTest):
         effect="They wait for each other for ever.",
         way_round="Set a deadline on the parent.")
     def test_they_hear_of_it_beside_threads_that_never_will(self):
-        self.assertTrue(self.start_beside_threads().says("got mismatch", 10), "the ranks still wait for each other")
+        with symptom("the ranks still wait for each other"):
+            self.assertTrue(self.start_beside_threads().says("got mismatch", 10), "the ranks still wait for each other")
 
     # journal/decisions/repeated-failures.md
     @known_issue(
@@ -97,7 +99,8 @@ class Communicators(JobTest):
         job = self.spawn(self.program("bystander"))
         if job.exit_code() != 0:
             raise CannotRun(job.output())
-        self.assertLess(float(job.output().split()[-1]), 1.01)
+        with symptom(r"^1\.\d+ not less than"):
+            self.assertLess(float(job.output().split()[-1]), 1.01)
 
     # journal/bugs/a-late-rank-goes-unnamed.md
     def test_a_late_rank_is_named_though_every_survey_is_slow(self):
@@ -112,7 +115,8 @@ class Communicators(JobTest):
         effect="`deadline_missed` can name nobody, since nodes share no clock.",
         way_round="Set a longer deadline.")
     def test_a_late_rank_is_named_though_its_own_link_is_slower_than_the_deadline(self) -> None:
-        self.assertEqual(self.outcome_of(40), "deadline_missed 5")
+        with symptom("^'deadline_missed' != "):
+            self.assertEqual(self.outcome_of(40), "deadline_missed 5")
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import CannotRun, known_issue, main
+from harness import CannotRun, known_issue, main, symptom
 from machine_room import send
 from network.sites_test import Site
 from steered_run import STOPPED
@@ -93,7 +93,8 @@ class AMachineThatMissedTheEnd(TroubledRun, Site):
         for machine in self.machines.values():
             self.must_end(machine)
         shutil.rmtree(self.disk(1))
-        self.assert_hears_of_it()
+        with symptom("^unexpectedly None"):
+            self.assert_hears_of_it()
 
     @known_issue(
         "delay",
@@ -116,7 +117,8 @@ class AMachineThatMissedTheEnd(TroubledRun, Site):
         for at in 0, 2, 3:
             self.machines[at].exit_code()
         self.succeed(*self.entries[1], "ip", "link", "set", "eth0", "up")
-        self.assertIsNotNone(self.machines[1].exit_code(PROMISED_SECONDS))
+        with symptom("^unexpectedly None"):
+            self.assertIsNotNone(self.machines[1].exit_code(PROMISED_SECONDS))
 
 
 class ARunWithNoName(TroubledRun):
@@ -138,7 +140,8 @@ class ARunWithNoName(TroubledRun):
         send(ranks, signal.SIGSTOP)
         send(ranks, signal.SIGKILL)
         self.allow("no-saves")
-        self.assert_goes_on(unless="refused.*No other disk has it whole")
+        with symptom("No other disk has it whole"):
+            self.assert_goes_on(unless="refused.*No other disk has it whole")
 
 
 if __name__ == "__main__":

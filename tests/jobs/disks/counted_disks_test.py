@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import CannotRun, known_issue, main, wait_until
+from harness import CannotRun, known_issue, main, symptom, wait_until
 from troubled_run import TroubledRun
 
 TOO_FEW_DISKS = r"refused.*only \d of the run's \d disks"
@@ -136,11 +136,13 @@ class OneLostDisk(TroubledRun):
 
     @one_of_two_is_too_few
     def test_is_outlived_by_a_run_on_two_machines(self) -> None:
-        self.lose_one_of_two(1)
+        with symptom("only 1 of the run's 2 disks"):
+            self.lose_one_of_two(1)
 
     @one_of_two_is_too_few
     def test_is_outlived_by_a_run_on_two_machines_if_it_began_there(self) -> None:
-        self.lose_one_of_two(0)
+        with symptom("only 1 of the run's 2 disks"):
+            self.lose_one_of_two(0)
 
 
 class FoldersThatHaveMoved(TroubledRun):

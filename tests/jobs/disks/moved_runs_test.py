@@ -4,7 +4,7 @@ import re
 import shutil
 from pathlib import Path
 
-from harness import GRIDCAST, Process, known_issue, main, wait_until
+from harness import GRIDCAST, Process, known_issue, main, symptom, wait_until
 from steered_run import SAVED, SteeredRun
 
 
@@ -144,7 +144,8 @@ class AMachineThatIsLostBeforeTheFirstRestore(DisksTest):
         self.machines.clear()
         for at in 0, 2, 3:
             self.start(at)
-        self.assert_needs_no_person()
+        with symptom("start the job with --lost-disks"):
+            self.assert_needs_no_person()
 
 
 class ASharedFolderThatOneMachineLacked(DisksTest):

@@ -1,7 +1,7 @@
 """How a rank's end, and what it has set up before, reach the others."""
 import shutil
 
-from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
+from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, symptom, unsanitized, wait_until, within
 
 
 # journal/decisions/operations-own-what-they-use.md
@@ -72,7 +72,8 @@ class Unwinding(JobTest):
 
     @destroys_what_it_has_lent
     def test_nor_does_one_that_is_zero_copy(self):
-        self.assertNotIn("is WRONG", self.sums("queued_buffer_and_zero_copy"))
+        with symptom("'is WRONG' unexpectedly found"):
+            self.assertNotIn("is WRONG", self.sums("queued_buffer_and_zero_copy"))
 
     def test_a_helper_may_fill_its_buffer_and_call_while_an_exception_joins_it(self):
         self.assertEqual(self.sums("zeros_before_the_call"), {"is right"})
@@ -104,7 +105,8 @@ class Unwinding(JobTest):
 
     @destroys_what_it_has_lent
     def test_a_request_survives_the_table_that_its_operation_is_said_to_borrow(self):
-        self.assertNotIn("is WRONG", self.sums("table_and_wait", operation="borrows"))
+        with symptom("'is WRONG' unexpectedly found"):
+            self.assertNotIn("is WRONG", self.sums("table_and_wait", operation="borrows"))
 
     def test_nor_is_a_destroyed_table_used_that_lies_in_shared_memory(self):
         for mode in "shared_table", "large_shared_table":
@@ -186,7 +188,8 @@ class Unwinding(JobTest):
 
     @destroys_what_it_has_lent
     def test_an_exception_in_the_middle_of_an_operation_may_change_a_global_that_it_reads(self):
-        self.assertNotIn("is WRONG", self.said_by_two("half_filled_scratch", "destroys"))
+        with symptom("'is WRONG' unexpectedly found"):
+            self.assertNotIn("is WRONG", self.said_by_two("half_filled_scratch", "destroys"))
 
     def test_an_exception_in_the_middle_of_an_operation_costs_a_correct_program_nothing(self):
         self.assertEqual(self.said_by_two("half_filled_scratch", "keeps"), {"is right"})
@@ -235,7 +238,8 @@ class Unwinding(JobTest):
         effect="The other ranks get a wrong sum as a success.",
         way_round="Join a thread before its buffers are destroyed.")
     def test_a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer(self):
-        self.assertNotIn("is WRONG", self.sums("buffer_before_the_call"))
+        with symptom("'is WRONG' unexpectedly found"):
+            self.assertNotIn("is WRONG", self.sums("buffer_before_the_call"))
 
     def test_a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request(self):
         self.assertGoesOn("handler_waits_elsewhere")
@@ -299,7 +303,8 @@ class LeavingOrDying(JobTest):
         effect="The rank leaves instead of dying.",
         way_round="Keep `exit-hook` on.")
     def test_a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked(self):
-        self.others_get("membership_changed", "helper_lets_go_and_main_fails", flags=("--exit-hook", "off"))
+        with symptom("(?s)^[0-2] != 3 .*got mismatch"):
+            self.others_get("membership_changed", "helper_lets_go_and_main_fails", flags=("--exit-hook", "off"))
 
     def test_a_rank_that_calls_leave_has_left_however_it_then_ends(self):
         self.others_get("mismatch", "leaves_and_fails")

@@ -1,6 +1,6 @@
 """A named run's folder is unmounted when its attempt ends."""
 
-from harness import known_issue, main, wait_until, within
+from harness import known_issue, main, symptom, wait_until, within
 from troubled_run import TroubledRun
 
 PROMISED_SECONDS = 20
@@ -98,7 +98,8 @@ class TheSecondOfTwoDisks(TroubledRun):
         way_round="Start it once with `--lost-disks`.",
     )
     def test_may_be_mounted_again(self) -> None:
-        self.lose_power_while_it_is_unmounted(is_mounted_at_boot=True)
+        with symptom("only 1 of the run's 2 disks"):
+            self.lose_power_while_it_is_unmounted(is_mounted_at_boot=True)
 
 
 if __name__ == "__main__":

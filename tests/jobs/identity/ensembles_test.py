@@ -4,7 +4,7 @@ import shutil
 import signal
 import sys
 
-from harness import GRIDCAST, PATIENCE, JobTest, Process, known_issue, main, unsanitized, wait_until, within
+from harness import GRIDCAST, PATIENCE, JobTest, Process, known_issue, main, symptom, unsanitized, wait_until, within
 
 
 class Members(JobTest):
@@ -76,7 +76,8 @@ class MachinesAtDifferentMembers(Members):
                 world = gridcast.join()
                 print("the sum is", world.allreduce(int(open(["1", "100"][world.rank]).read())))"""))
         launchers[0].exit_code()
-        self.assertNotIn("the sum is 101", launchers[0].output())
+        with symptom("'the sum is 101' unexpectedly found"):
+            self.assertNotIn("the sum is 101", launchers[0].output())
 
 
 class AScriptInAnotherFolderOnEachMachine(Members):

@@ -5,7 +5,7 @@ import subprocess
 import sys
 from typing import Any
 
-from harness import GRIDCAST, PATIENCE, SOURCE, Process, known_issue, main, unsanitized, wait_until, within
+from harness import GRIDCAST, PATIENCE, SOURCE, Process, known_issue, main, symptom, unsanitized, wait_until, within
 from standard_input_test import InputTest
 
 
@@ -113,7 +113,8 @@ class AFirstHostThatComesLate(InputTest):
         others = [self.on(machine, "resume") for machine in (1, 2, 3)]
         self.must_go_on(*others)
         self.on(0, "resume", stdin=self.file())
-        self.assertFalse(others[0].says("began without the standard input"))
+        with symptom("^True is not false"):
+            self.assertFalse(others[0].says("began without the standard input"))
 
 
 class WhatASpareIsGiven(InputTest):

@@ -6,7 +6,7 @@ import signal
 import sys
 from pathlib import Path
 
-from harness import GRIDCAST, SOURCE, Process, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, SOURCE, Process, known_issue, main, symptom, unsanitized, wait_until
 from spares.replay_test import ReplayTest
 from standard_input_test import InputTest
 
@@ -118,7 +118,8 @@ class ASecondProcess(InputTest):
                           self.replace("model.py", script), stdin=self.file())
         self.must_go_on(job)
         self.replace("model.py", script.replace("GAIN = 1", "GAIN = 2"))
-        self.assert_comes_back(0, job)
+        with symptom(r"^\[[\d, ]+\] == \["):
+            self.assert_comes_back(0, job)
         self.assert_go_on(job, sums={1003})
 
 

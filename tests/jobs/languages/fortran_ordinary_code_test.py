@@ -1,6 +1,6 @@
 """What Fortran models commonly have round their calls: locks, local allocations, and ranks with no cells."""
 from fortran_harness import PROGRAMS, FortranTest, compiler_is
-from harness import Process, known_issue, main, unsanitized
+from harness import Process, known_issue, main, symptom, unsanitized
 
 
 # journal/bugs/fortran-rank-without-cells-is-refused.md
@@ -40,7 +40,8 @@ class AFailedFortranBatch(FortranTest):
         effect="They leak, each time.",
         way_round="Allocate outside the batch, or give its calls an `outcome`.")
     def test_leaks_no_allocation(self) -> None:
-        self.assertIn("allocations after batch 1: 0", self.start("allocation").output())
+        with symptom("allocations after batch 1: 1"):
+            self.assertIn("allocations after batch 1: 0", self.start("allocation").output())
 
 
 if __name__ == "__main__":

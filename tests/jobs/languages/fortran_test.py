@@ -1,6 +1,6 @@
 """The Fortran module's calls, handles and compile errors."""
 from fortran_harness import PROGRAMS, DoesNotCompile, FortranTest, compiler_is, shows_only_with
-from harness import SOURCE, known_issue, main
+from harness import SOURCE, known_issue, main, symptom
 
 
 class Fortran(FortranTest):
@@ -33,7 +33,8 @@ class Fortran(FortranTest):
                  trigger="With gfortran, each of a call's buffers is an empty part or expression, or like `a(5:3)`.",
                  effect="They look like assumed-size arrays, and are refused.", way_round="Pass `a(1:0)`.")
     def test_both_buffers_may_be_empty_parts(self) -> None:
-        self.check("buffers", "two_empty_parts")
+        with symptom("FAILED: expected an empty sum"):
+            self.check("buffers", "two_empty_parts")
 
     def test_a_buffer_that_only_the_root_uses_may_be_unallocated_elsewhere(self) -> None:
         self.check("buffers", "unallocated_off_the_root")
@@ -67,7 +68,8 @@ class Fortran(FortranTest):
                  effect="It is not `refused`. It succeeds on old values, or spoils a `zero_copy` request's result.",
                  way_round="Wait for the request first.")
     def test_a_part_of_an_open_requests_output_is_refused(self) -> None:
-        self.check("buffers", "part_of_an_open_output")
+        with symptom("FAILED: expected a refusal"):
+            self.check("buffers", "part_of_an_open_output")
 
     def test_a_request_takes_seven_dimensions_or_no_elements_but_no_null_pointer(self) -> None:
         self.check("buffers", "kinds_in_request")
@@ -83,7 +85,8 @@ class Fortran(FortranTest):
     def test_a_request_that_outlives_its_callers_copy_is_refused(self) -> None:
         for job in self.jobs(PROGRAMS / "buffers.f90", "started_on_a_copy"):
             job.must_say("the routine has returned")
-            self.assertEnds(job)  # A damaged heap may end it first.
+            with symptom(r"FAILED: expected|double free|corrupt|free\(\)|SIGABRT|SIGSEGV|use-after-free"):
+                self.assertEnds(job)  # A damaged heap may end it first.
 
     def test_an_array_that_reshape_has_allocated_is_moved(self) -> None:
         self.check("buffers", "reshaped")
@@ -94,7 +97,8 @@ class Fortran(FortranTest):
                  effect="Its spacing is left unset, so it can be refused as not contiguous.",
                  way_round="Allocate it first, and assign to `a(:)`.")
     def test_a_local_array_from_reshape_is_moved_whatever_lay_on_the_stack(self) -> None:
-        self.check("reshaped")
+        with symptom("FAILED: expected a broadcast"):
+            self.check("reshaped")
 
     def test_an_optimized_program_reads_a_requests_output_after_the_wait(self) -> None:
         self.check("optimized")
@@ -123,7 +127,8 @@ class Fortran(FortranTest):
     @known_issue("memory", trigger="A Fortran call has two buffers, and its output is not all zeros.",
                  effect="The call holds a copy of the output, or is `refused`.", way_round="Zero it first.")
     def test_a_blocking_call_holds_no_copy_of_a_separate_output(self) -> None:
-        self.check("buffers", "sum_without_a_copy")
+        with symptom("FAILED: expected no copy"):
+            self.check("buffers", "sum_without_a_copy")
 
     def check_stop(self, case: str, message: str) -> None:
         for job in self.jobs(PROGRAMS / "copies.f90", case):
@@ -144,7 +149,8 @@ class Fortran(FortranTest):
                  effect="The program is not stopped, and never hears that call's outcome.",
                  way_round="Wait for the request first.")
     def test_assigning_over_an_open_request_stops_the_program(self) -> None:
-        self.check_stop("overwrite", "a request went out of scope")
+        with symptom("FAILED: expected the assignment to stop"):
+            self.check_stop("overwrite", "a request went out of scope")
 
     def test_a_function_that_returns_an_open_request_gives_its_sum_or_stops_the_program(self) -> None:
         if compiler_is("gfortran", newest=12):  # The others finalise a function's result.

@@ -3,7 +3,7 @@ import os
 import signal
 import sys
 
-from harness import SOURCE, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, JobTest, known_issue, main, symptom, unsanitized
 
 SCRIPTS = SOURCE / "tests/jobs/python"
 
@@ -66,7 +66,8 @@ class Python(JobTest):
         effect="It is refused.",
         way_round="Send its bytes.")
     def test_integers_may_have_any_length(self):
-        self.check("longest_integers")
+        with symptom("an integer has at most 1023 bits"):
+            self.check("longest_integers")
 
     def test_a_buffer_that_only_the_root_uses_may_be_any_empty_array(self):
         self.check("empty_buffers")
@@ -101,7 +102,8 @@ class Python(JobTest):
         self.built("python")
         job = self.ranks([sys.executable, SCRIPTS / "caught.py"], "2x2").start()
         job.must_say([0], "and no more")
-        self.assertIn("heard MembershipChanged", job[0].output())
+        with symptom("not found in .*heard Mismatch"):
+            self.assertIn("heard MembershipChanged", job[0].output())
 
     def joining(self, call):
         self.built("python")

@@ -1,5 +1,5 @@
 """A profiling layer that finds the next PMPI_ function by dlsym(), behind the drop-in."""
-from harness import CannotRun, JobTest, known_issue, main, unsanitized
+from harness import CannotRun, JobTest, known_issue, main, symptom, unsanitized
 
 LAYER = """
 #define _GNU_SOURCE
@@ -45,7 +45,8 @@ class AForwardingLayer(JobTest):
         effect="The host runs every call, as a message says.",
         way_round="Load the layer before the drop-in.")
     def test_leaves_the_drop_in_on(self) -> None:
-        self.assertRegex(self.output(), "MPI_Barrier.*taken")
+        with symptom("a profiling layer goes straight to the host MPI"):
+            self.assertRegex(self.output(), "MPI_Barrier.*taken")
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import re
 import signal
 import sys
 
-from harness import BUILD, CannotRun, JobTest, known_issue, main, within
+from harness import BUILD, CannotRun, JobTest, known_issue, main, symptom, within
 
 LINKS = [f"GRIDCAST_TRANSPORT={os.environ['LINKS']}"] if "LINKS" in os.environ else []
 
@@ -40,7 +40,8 @@ class DropIn(JobTest):
         host = self.scene("worker_at_exit", drop_in=False)
         if host.exit_code() != 0:
             raise CannotRun(host.output())
-        self.assertEnds(self.scene("worker_at_exit"))
+        with symptom("dies, because it exits with a call open"):
+            self.assertEnds(self.scene("worker_at_exit"))
 
     # journal/bugs/mpich-loses-a-delete-callbacks-error.md
     def test_a_delete_callbacks_error_is_returned_under_mpich(self):
@@ -96,7 +97,8 @@ class DropIn(JobTest):
         effect="The call succeeds, as it does without the drop-in.",
         way_round="Give all ranks the same operation.")
     def test_so_are_those_that_differ_in_some_bytes_of_an_element_that_is_sent_as_bytes(self):
-        self.assertToldApart("c_long", "MPI.BYTE.Create_contiguous(8).Commit()")
+        with symptom("^0 != 4"):
+            self.assertToldApart("c_long", "MPI.BYTE.Create_contiguous(8).Commit()")
 
     def test_an_operation_may_wait_for_a_lock_that_is_held_across_another_threads_sum(self):
         self.assertEnds(self.scene("operation_waits_for_a_lock", "env", "GRIDCAST_THRESHOLD=0"))
@@ -145,7 +147,8 @@ class DropIn(JobTest):
     def test_a_sum_on_a_split_node_fails_if_the_others_wait_in_a_broadcast(self) -> None:
         job = self.on_two_machines("long_sum_meets_a_broadcast", "GRIDCAST_GRID=2x2", ranks=8)
         job.must_say("calling")
-        self.assertTrue(job.says("the call failed", 8), job.output())
+        with symptom("(?s)^False is not true.*one node of the grid but on two machines"):
+            self.assertTrue(job.says("the call failed", 8), job.output())
 
     def assertEndsWithASummaryToo(self, start):
         control = start("GRIDCAST_SUMMARY=0")

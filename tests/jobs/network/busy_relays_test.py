@@ -2,7 +2,7 @@
 
 import re
 
-from harness import CannotRun, JobTest, known_issue, main, unsanitized
+from harness import CannotRun, JobTest, known_issue, main, symptom, unsanitized
 
 
 class ABusyRelay(JobTest):
@@ -45,7 +45,8 @@ class ABusyRelay(JobTest):
     def test_passes_long_messages_once_if_they_are_of_several_calls(self) -> None:
         if self.most_sent_again(1) > 10:
             raise CannotRun("even one call fills the relay")
-        self.assertEqual(self.most_sent_again(4), 0)
+        with symptom(r"^\d+ != 0"):
+            self.assertEqual(self.most_sent_again(4), 0)
 
 
 if __name__ == "__main__":

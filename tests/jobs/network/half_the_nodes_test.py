@@ -8,7 +8,7 @@ import socket
 import time
 from pathlib import Path
 
-from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
+from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, known_issue, main, symptom, unsanitized, wait_until, within
 
 WAITS = "half of the nodes have ended, and the rest wait for them"
 KEPT_OUT = "is of an earlier run"
@@ -74,7 +74,8 @@ class HalfTheNodes(JobTest):
 
     @lowest_half_cannot_return
     def test_restart_with_the_lowest_among_them_and_the_job_runs_again(self):
-        self.restart_by_hand(0, GRIDCAST_START_TIMEOUT="6s")
+        with symptom("cannot join the job: .* no majority"):
+            self.restart_by_hand(0, GRIDCAST_START_TIMEOUT="6s")
 
     def test_do_not_go_on_with_a_second_process_of_a_node_whose_first_still_runs(self):
         self.start_a_twin("says_when_whole")

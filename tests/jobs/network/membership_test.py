@@ -4,7 +4,7 @@ import signal
 import socket
 import time
 
-from harness import BUILD, PATIENCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
+from harness import BUILD, PATIENCE, CannotRun, JobTest, known_issue, main, symptom, unsanitized, wait_until, within
 
 
 class LastCollective(JobTest):
@@ -91,7 +91,8 @@ class FaultsInTurn(JobTest):
         effect="The healthy node is evicted.",
         way_round="It can rejoin.")
     def test_a_node_stays_behind_one_that_never_lives_through_a_recovery(self):
-        self.assertNotIn("rank 8 was evicted", self.lives_only_during_pauses())
+        with symptom("'rank 8 was evicted' unexpectedly found"):
+            self.assertNotIn("rank 8 was evicted", self.lives_only_during_pauses())
 
     def check_that_nobody_in_reach_is_left_out(self, seed):
         job = self.spawn(BUILD / "fault-schedules", seed, 1)
@@ -125,7 +126,8 @@ class FaultsInTurn(JobTest):
             job = self.spawn(BUILD / "fault-schedules", 3_000_000_000 + number, 1)
             if job.exit_code() != 0:
                 raise CannotRun(job.output())
-            self.assertNotIn("s for an outcome", job.output())
+            with symptom(r"a member kept pausing, node \d+ waited \d+ s for an outcome"):
+                self.assertNotIn("s for an outcome", job.output())
 
 
 class SlowVerdicts(JobTest):

@@ -2,7 +2,7 @@
 import signal
 import time
 
-from harness import PATIENCE, JobTest, known_issue, loopback_network, main, within
+from harness import PATIENCE, JobTest, known_issue, loopback_network, main, symptom, within
 from relay import Relay
 
 
@@ -65,7 +65,8 @@ class Proxies(JobTest):
         job = self.start([self.program("lost_partner"), "child-outlives", 3])
         job.must_say(range(4), "joined")
         (self.folder / "go").touch()
-        self.assertTrue(job.all_say(range(3), "left", seconds=6), job.output())
+        with symptom("^False is not true"):
+            self.assertTrue(job.all_say(range(3), "left", seconds=6), job.output())
 
 
 if __name__ == "__main__":

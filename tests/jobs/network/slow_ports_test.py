@@ -1,5 +1,5 @@
 """Harm that slow ports and long round trips once did. tests/faults/slow_ports_test.cpp has the rest."""
-from harness import BUILD, GRIDCAST, SOURCE, CannotRun, JobTest, known_issue, main
+from harness import BUILD, GRIDCAST, SOURCE, CannotRun, JobTest, known_issue, main, symptom
 
 
 class SlowPorts(JobTest):
@@ -26,7 +26,8 @@ class SlowPorts(JobTest):
                          "--bandwidth", "40Mbit/s", "--", BUILD / "tests/steady_model", 300000,
                          variables={"GRIDCAST": str(GRIDCAST), "GRIDCAST_LOG": "info"})
         job.must_say("timestep 0 ")
-        self.assertFalse(job.says("has 8 nodes", seconds=120), "the node was left out")
+        with symptom("the node was left out"):
+            self.assertFalse(job.says("has 8 nodes", seconds=120), "the node was left out")
 
     def test_a_link_at_half_the_rate_of_its_slow_port_is_found(self):
         self.assertIn("link 4-5", self.simulate("measured_rates", "both"))
@@ -47,7 +48,8 @@ class SlowPorts(JobTest):
         effect="In about one job of three the port is not named.",
         way_round="Run `gridcast check`.")
     def test_so_is_such_a_port_whenever_it_slows_down(self):
-        self.assertIn("was named", self.simulate("hidden_port", "outward", "later"))
+        with symptom("'was named' not found in 'it went unnoticed"):
+            self.assertIn("was named", self.simulate("hidden_port", "outward", "later"))
 
     # journal/bugs/slow-port-gets-healthy-ones-blamed.md
     @known_issue(
@@ -56,7 +58,8 @@ class SlowPorts(JobTest):
         effect="The port is not named.",
         way_round="Run `gridcast check`.")
     def test_so_is_one_at_55_percent_under_a_wrong_bandwidth(self):
-        self.assertIn("was named", self.simulate("hidden_port", "near"))
+        with symptom("'was named' not found in 'it went unnoticed"):
+            self.assertIn("was named", self.simulate("hidden_port", "near"))
 
     # journal/bugs/slow-port-gets-healthy-ones-blamed.md
     def test_a_link_that_yields_to_the_train_round_it_is_not_blamed(self):

@@ -4,7 +4,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+from harness import CannotRun, JobTest, known_issue, main, symptom, unsanitized, wait_until
 
 PAIRS = ("--grid", "2x2", "--ranks-per-node", 2)
 
@@ -322,15 +322,18 @@ class SharedScratch(JobTest):
 
     @operations_hold_each_other_up
     def test_one_may_wait_for_a_lock_that_is_held_across_the_others_call(self):
-        self.assertNotIn("HELD UP", self.said("locks"))
+        with symptom("'HELD UP' unexpectedly found"):
+            self.assertNotIn("HELD UP", self.said("locks"))
 
     @operations_hold_each_other_up
     def test_one_that_computes_for_long_does_not_hold_up_another(self):
-        self.assertNotIn("HELD UP", self.said("spins"))
+        with symptom("'HELD UP' unexpectedly found"):
+            self.assertNotIn("HELD UP", self.said("spins"))
 
     @operations_hold_each_other_up
     def test_nor_does_one_that_polls(self):
-        self.assertNotIn("HELD UP", self.said("polls"))
+        with symptom("'HELD UP' unexpectedly found"):
+            self.assertNotIn("HELD UP", self.said("polls"))
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 import signal
 import time
 
-from harness import CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+from harness import CannotRun, JobTest, known_issue, main, symptom, unsanitized, wait_until
 
 PAIRS = ("--grid", "2x2", "--ranks-per-node", 2)
 
@@ -74,7 +74,8 @@ class UnusualProcess(JobTest):
                "if it is like none of the last thousand.",
         way_round="Make the calls.")
     def test_nor_does_it_if_those_failures_differ(self):
-        self.assertEqual(self.bytes_for_each("late_in_turn"), 0)
+        with symptom(r"^\d{1,3} != 0"):
+            self.assertEqual(self.bytes_for_each("late_in_turn"), 0)
 
     @unsanitized
     # journal/bugs/late-ranks-failures-pile-up.md
@@ -85,7 +86,8 @@ class UnusualProcess(JobTest):
                "about 200 for one that failed.",
         way_round="Keep subgroups open and reuse them.")
     def test_costs_its_node_no_memory_for_each_subgroup_that_it_has_closed(self):
-        self.assertEqual(self.bytes_for_each("many_subgroups"), 0)
+        with symptom(r"^\d{1,3} != 0"):
+            self.assertEqual(self.bytes_for_each("many_subgroups"), 0)
 
     @unsanitized
     # journal/bugs/late-rank-buffers-a-window-per-communicator.md
@@ -133,8 +135,10 @@ class WorstSignal(JobTest):
         effect="Its node can go silent, and be evicted.",
         way_round="Keep handlers short.")
     def test_does_not_silence_a_node_if_it_interrupts_malloc(self):
-        self.assertEnds(self.launch("--grid", "2x2", "--", self.program("signal_in_a_lock"), "malloc",
-                                    variables={"MALLOC_ARENA_MAX": "1", "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}))
+        with symptom(r"rank \d called abort\(1\)"):
+            self.assertEnds(self.launch(
+                "--grid", "2x2", "--", self.program("signal_in_a_lock"), "malloc",
+                variables={"MALLOC_ARENA_MAX": "1", "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}))
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 import json
 
 from network.half_the_nodes_test import WAITS, kill_together
-from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, wait_until
+from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, symptom, wait_until
 
 
 class MisleadingReports(JobTest):
@@ -35,7 +35,8 @@ class MisleadingReports(JobTest):
         job = self.spawn(self.program("nearly_late"))
         if job.exit_code() != 0:
             raise CannotRun(job.output())
-        self.assertNotIn("punctual", job.output())
+        with symptom(r"punctual rank \d+ is blamed"):
+            self.assertNotIn("punctual", job.output())
 
 
 if __name__ == "__main__":
