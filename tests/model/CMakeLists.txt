@@ -58,7 +58,11 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model kept 5 3)
   add_test(NAME model.AnArchiveAlwaysHasAWholeCheckpoint
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model archive 2)
-  foreach(model kept archive)
+  add_test(NAME model.ARunGoesBackOnlyToWhatItsDisksWereLastAskedFor
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model going_back 3 1)
+  add_test(NAME model.ARequestToGoBackNeverActsOnceTheRunHasPassedIt
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model going_back 2 2)
+  foreach(model kept archive going_back)
     add_test(NAME model.FindsEachPlantedBug.${model}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
   endforeach()

@@ -7,6 +7,7 @@
 // 1. Of the checkpoints that any disk lists as kept, the newest KEEP are on every disk.
 // 2. One to which the run has gone back stays on every disk.
 // 3. After going back, none goes until the run has confirmed another.
+// 4. A disk that thins them out has KEEP left, beside the run's newest.
 //
 // -DBUG plants one of these. Beside each are the saves and the power cuts that show it.
 mtype = {
@@ -14,8 +15,9 @@ mtype = {
   a_partial_one_counts,               // 3 1
   the_confirmed_partial_one_goes,     // 2 1
   a_held_one_is_thinned_out,          // 4 1
-  going_back_thins_out,               // 3 1
+  going_back_thins_out,               // 4 1
   going_back_forgets_the_newest,      // 3 1
+  the_newest_is_counted,              // 3 1
   no_bug
 };
 #ifndef BUG
@@ -29,6 +31,8 @@ mtype = {
 #define ON_ALL(set) (((set) & ~(ON(0) & ON(1))) == 0)
 #define COUNT(set) (((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) + ((set) >> 5 & 1))
 #define IS_AMONG_NEWEST(c, set) (COUNT((set) & ~(BIT(c) - 1)) <= KEEP)
+#define COUNTED(disk) \
+  (planted(a_partial_one_counts) -> ON(disk) : (planted(the_newest_is_counted) -> kept[disk] : kept[disk] & ~BIT(own)))
 #define IS_SAFE(c) (!(listed & BIT(c)) || !IS_AMONG_NEWEST(c, listed) || ON_ALL(BIT(c)))
 
 mtype = { writing, recording, tidying };
@@ -48,9 +52,10 @@ inline begin(next) { phase = next; step[0] = 0; step[1] = 0 }
 inline thin_out() {
   for (c : 1 .. SAVES) {
     if
-    :: !IS_AMONG_NEWEST(c, (planted(a_partial_one_counts) -> ON(disk) : kept[disk])) &&
+    :: kept[disk] & BIT(c) && c != own && !IS_AMONG_NEWEST(c, COUNTED(disk)) &&
        (!(held & BIT(c)) || planted(a_held_one_is_thinned_out)) ->
-      kept[disk] = kept[disk] & ~BIT(c)
+      kept[disk] = kept[disk] & ~BIT(c);
+      assert(COUNT(kept[disk] & ~BIT(own)) >= KEEP)
     :: else
     fi
   }
@@ -84,7 +89,7 @@ end:
   :: d_step { phase == tidying && step[disk] == 1 -> partial[disk] = 0; step[disk]++; check() }
   :: d_step {
       phase == tidying && step[disk] == 2 ->
-      if :: (is_own_new || planted(going_back_thins_out)) && kept[disk] & BIT(own) -> thin_out() :: else fi;
+      if :: is_own_new || planted(going_back_thins_out) -> thin_out() :: else fi;
       step[disk] = 9; check()
     }
   od
