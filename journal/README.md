@@ -61,6 +61,8 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Choosing partners quickly, and once](decisions/choosing-partners-once.md)
 - [Checkpoints on disk](decisions/checkpoints-on-disk.md)
 - [Older checkpoints, the archive, and another grid](decisions/older-checkpoints.md)
+- [Going back is a request, and the run decides](decisions/going-back-is-a-request.md)
+- [Older checkpoints are ordered by the run's history](decisions/older-checkpoints-follow-the-runs-history.md)
 - [Named runs and their attempts](decisions/named-runs.md)
 - [A launcher that can be simulated](decisions/a-launcher-that-can-be-simulated.md)
 - [Disks belong to machines](decisions/disks-belong-to-machines.md)

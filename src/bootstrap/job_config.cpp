@@ -237,6 +237,11 @@ AgreedSettings JobConfig::terms() const {
                       : settings.keeps_checkpoints ? "memory"
                                                    : "none"},
       {"lost-disks", settings.lost_disks ? "true" : "false"},
+      {"keep", std::to_string(settings.keep)},
+      {"keep-interval", config::time_text(settings.keep_interval)},
+      // Machines may mount it in different places.
+      {"archive", settings.archive.empty() ? "none" : "a folder"},
+      {"archive-interval", config::time_text(settings.archive_interval)},
       {"near-partners", settings.near_partners ? "true" : "false"},
       {"racks", shortened(config::placement_text(settings.racks, settings.shape))},
       {"real-machines", shortened(config::placement_text(settings.machines, settings.shape))},

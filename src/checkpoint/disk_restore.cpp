@@ -427,7 +427,8 @@ void DiskSteps::open(const Loading& loading, storage::DiskRecord record,
                      const storage::DiskSet& voters) noexcept {
   // Nobody need have synced a copy's files.
   const auto is_as_left = [&](const storage::Listing& it) {
-    return !it.is_copy && it.copy_of == 0 && std::ranges::binary_search(voters, it.disk);
+    return !it.is_copy && !it.may_be_copy && it.copy_of == 0 &&
+           std::ranges::binary_search(voters, it.disk);
   };
   std::vector<RanksDisk> disks;
   std::set<storage::DiskName> missing(voters.begin(), voters.end());
@@ -442,6 +443,7 @@ void DiskSteps::open(const Loading& loading, storage::DiskRecord record,
   state_.is_complete = missing.empty() && std::ranges::all_of(claimed, is_as_left) &&
                        std::ranges::count(loading.has_own, 0) == 0;
   has_opened_ = true;
+  state_.resumed_from = record.checkpoint.value_or(storage::Stamp());
   record.ranks = ranks_;
   record.layout = terms().layout;
   state_.record = std::move(record);

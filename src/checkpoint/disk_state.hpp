@@ -64,14 +64,17 @@ struct DiskWork {
 
   // See disk_keeping.cpp. The threads note these.
   struct Older {
-    std::atomic<storage::UnixSeconds> kept_at = 0;  // Of the newest, or 0.
-    storage::ArchiveProgress archive;
+    std::atomic<storage::UnixSeconds> kept_at = 0;      // Of the newest, or 0.
+    std::atomic<storage::UnixSeconds> archived_at = 0;  // Likewise.
+    std::optional<storage::Stamp> copied;  // As in ArchiveRound. Only its thread uses it.
   };
   const std::shared_ptr<Older> older = std::make_shared<Older>();
   std::size_t ranks_on_disk = 1;  // This one's, when they last told each other of their disks.
   bool is_keeping = false;        // The checkpoint that it last began to write.
   storage::DiskThread archive_thread;
   std::optional<Time> last_round;
+  bool has_told_of_slow_round = false;
+  storage::Stamp resumed_from;  // As in ArchiveRound.
 
   // These three are of the present phases, and the same on all ranks.
   storage::Votes ranks_votes;

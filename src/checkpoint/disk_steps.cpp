@@ -95,10 +95,14 @@ Request DiskSteps::poll(Patience patience) {
     mine.confirmed_call = state_.confirmed_call;
     mine.objects_to_keeping = objects_to_keeping();
     mine.objects_to_archiving = objects_to_archiving();
+    mine.now = storage::unix_seconds_now();
+    mine.archived_at = state_.older->archived_at;
+    mine.resumed_from = state_.resumed_from;
     return maximum(std::as_bytes(std::span(&mine, 1)), std::as_writable_bytes(std::span(&all_, 1)));
   });
   if (has_failed(request)) return request;
   state_.confirmed_call = all_.confirmed_call;
+  state_.resumed_from = all_.resumed_from;
   // A newcomer may have another disk, or an empty one.
   state_.has_unwritten_checkpoint =
       all_.has_unwritten_checkpoint != 0 || all_.is_new != 0 || all_.has_lost_parts != 0;

@@ -101,6 +101,9 @@ class DiskSteps {
     std::uint64_t confirmed_call = 0;
     std::uint64_t objects_to_keeping = 0;
     std::uint64_t objects_to_archiving = 0;
+    storage::UnixSeconds now = 0;  // So all go by one clock.
+    storage::UnixSeconds archived_at = 0;
+    storage::Stamp resumed_from;  // Ranks that know it all have the same.
   };
   struct Survey;
   struct Loading;
@@ -138,7 +141,7 @@ class DiskSteps {
   void remove_abandoned();
 
   bool objects_to_keeping() const;
-  bool objects_to_archiving() const;
+  bool objects_to_archiving();
   std::uintmax_t room_to_leave() const;
   void archive_if_due() noexcept;
   std::function<void(const storage::CheckpointFolder&)> thinning_out() const;

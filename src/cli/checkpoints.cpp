@@ -56,6 +56,7 @@ std::string describe(const FoundCheckpoint& checkpoint) {
   facts.reserve(kKinds.size());
   for (const auto kind : checkpoint.kinds) facts.emplace_back(kKinds.at(static_cast<int>(kind)));
   if (checkpoint.is_held) facts.emplace_back("held");
+  if (checkpoint.is_requested) facts.emplace_back("asked for");
   facts.push_back(age_of(checkpoint) + " old");
   facts.push_back(observe::short_size(static_cast<double>(checkpoint.bytes)));
   if (std::string label = label_of(checkpoint); !label.empty()) facts.push_back(std::move(label));
@@ -92,7 +93,10 @@ int list(const CheckpointsOptions& options) {
   if (all.empty()) throw std::runtime_error("there is no checkpoint there");
   bool is_sound = unlisted.empty() || !options.verifies;
   for (const FoundCheckpoint& checkpoint : all) {
-    if (!options.verifies) fmt::print("{}", describe(checkpoint));
+    if (!options.verifies) {
+      fmt::print("{}", describe(checkpoint));
+      for (const std::string& why : checkpoint.unread) fmt::print("  {}\n", why);
+    }
     if (options.verifies && !verify(options, checkpoint)) is_sound = false;
   }
   return is_sound ? 0 : 1;

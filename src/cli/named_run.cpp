@@ -64,6 +64,7 @@ storage::OpenCheckpoint open_and_hold(const Source& source, const launch::JobSpe
   const storage::FoundCheckpoint& found = open.found();
   require_fit(found.description, job);
   if (const std::vector<std::uint64_t> missing = found.missing_ranks(); !missing.empty()) {
+    if (!found.unread.empty()) throw std::runtime_error(found.unread.front());
     throw std::invalid_argument(
         fmt::format("--source: {} lacks {} there. Add a --source for each folder that has some",
                     found.name(), observe::listed("rank", {missing.begin(), missing.end()})));
@@ -76,6 +77,90 @@ storage::OpenCheckpoint open_and_hold(const Source& source, const launch::JobSpe
     }
   }
   return open;
+}
+
+// Commands that come at once to a shared folder each find the claim of the first. If they say the
+// same they share it, since a newer one would make the others begin again.
+storage::AttemptId next_attempt(const storage::CheckpointFolder& folder,
+                                const storage::RunCommand& command,
+                                const std::optional<storage::Stamp>& source) {
+  const storage::Listing found = folder.list();
+  const storage::AttemptId& last = found.newest_claim;
+  const storage::Stamp recorded = stamp_of(last, storage::RunState::open);
+  const std::set<storage::Stamp> requested = folder.requested_checkpoints();
+  const bool is_a_commands = last.number > 0 && last.nonce == found.run &&
+                             found.newest_record.attempt < last &&
+                             found.newest_run_record != storage::Stamp();
+  launch::DiskView view;
+  if (is_a_commands && found.newest_run_record == recorded)
+    launch::read_into(view, folder, nullptr, false);
+  const bool says_the_same = (found.newest_run_record < recorded ||
+                              (view.run_record && view.run_record->stamp == recorded &&
+                               view.run_record->command == command)) &&
+                             (!source || requested.empty() || requested == std::set{*source});
+  // So it is the same on each of the run's disks, if they are up to date.
+  return {last.number + (is_a_commands && says_the_same ? 0 : 1), found.run};
+}
+
+// It begins again if another command or an attempt has come in between.
+void record_anew(const storage::CheckpointFolder& folder, std::uint64_t run,
+                 const storage::RunCommand& command, const std::optional<storage::Stamp>& source) {
+  constexpr int kMostTries = 100;
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    const storage::Listing before = folder.list();
+    const storage::AttemptId attempt{next_attempt(folder, command, source).number, run};
+    const storage::Stamp stamp = stamp_of(attempt, storage::RunState::open);
+    try {
+      if (source) storage::request_going_back(*source, folder, run, attempt);
+      const storage::DiskName disk = folder.claim(run, attempt).disk;
+      storage::with_room(folder.files(), run, [&] {
+        launch::InputMark::write(folder.files(), {.since = attempt.number});
+      });
+      folder.write_run_record({run, stamp, command}, disk);
+      if (folder.read_run_record(stamp).command == command &&
+          (!source || folder.requested_checkpoints() == std::set{*source})) {
+        return;
+      }
+    } catch (const std::runtime_error&) {
+      const storage::Listing now = folder.list();
+      if (now.newest_claim <= attempt && now.disk == before.disk) throw;
+    }
+  }
+  throw std::runtime_error("other commands keep changing " + folder.path().string());
+}
+
+// The run's record comes last. So if the power fails before, the same command can be repeated.
+void record_first(const storage::CheckpointFolder& folder, std::uint64_t run,
+                  const storage::RunCommand& command,
+                  const std::optional<storage::OpenCheckpoint>& source) {
+  const storage::AttemptId attempt{0, run};
+  const storage::DiskName disk = folder.claim(run, attempt).disk;
+  if (source) storage::begin_run_from(*source, folder, attempt);
+  if (!source) folder.write_record({.run = run, .stamp = {attempt}, .disk_sets = {{disk}}}, disk);
+  folder.write_run_record({run, stamp_of(attempt, storage::RunState::open), command}, disk);
+}
+
+void check_going_on(const storage::CheckpointFolder& folder, const launch::JobSpec& job,
+                    const std::optional<storage::Stamp>& source) {
+  launch::DiskView view;  // A record that cannot be read here may be whole on another disk.
+  launch::read_into(view, folder, nullptr, false);
+  if (!source) return require_fit(view.report.brief, job);
+  if (const auto description = storage::description_on(folder, *source))
+    return require_fit(*description, job);
+  if (job.cluster.hosts.empty() && view.record && view.record->disk_sets.size() == 1 &&
+      view.record->disk_sets[0].size() == 1) {
+    throw std::invalid_argument(
+        fmt::format("--source: {} is the run's only disk, and has no {}. Nothing was changed",
+                    folder.path().string(), storage::checkpoint_name(*source)));
+  }
+}
+
+void tell_of_requests(const storage::CheckpointFolder& folder) {
+  for (const storage::BackRequest& request : storage::requests_on(folder)) {
+    fmt::print("It is asked to go back to {}, {}. Every machine needs that --source.\n",
+               storage::checkpoint_name(request.checkpoint),
+               request.description ? "which this disk holds" : "which this disk lacks");
+  }
 }
 
 }  // namespace
@@ -138,7 +223,6 @@ void name_the_run(launch::JobSpec& job) {
   job.settings["lost-disks"] = "false";
 }
 
-// The run's own record comes last. So if the power fails before, the same command can be repeated.
 void create_run(const launch::JobSpec& job, bool from_checkpoint,
                 const std::vector<std::string>& sources) try {
   const Source source(sources);
@@ -162,34 +246,24 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint,
         "folder, or --from-checkpoint to go on from its checkpoint with this command",
         named.folder.string()));
   }
-  std::optional<storage::OpenCheckpoint> copied;
-  std::optional<storage::CheckpointDescription> older;
-  if (!source.folders.empty()) {
-    copied = open_and_hold(source, job);
-  } else if (from_checkpoint && (!is_used || found.run == 0)) {
+  if (!is_used && found.holds_backup && source.folders.empty())
+    throw std::invalid_argument(
+        fmt::format("{} {}", named.folder.string(), storage::kHoldsABackup));
+  if (from_checkpoint && source.folders.empty() && (!is_used || found.run == 0))
     throw std::invalid_argument("--from-checkpoint: " + named.folder.string() + " holds no run");
-  } else if (!source.name.empty()) {
-    older = storage::checkpoint_on_disk(folder, source.name);
-    require_fit(*older, job);
-  } else {
-    launch::DiskView view;  // A record that cannot be read here may be whole on another disk.
-    launch::read_into(view, folder, nullptr, false);
-    require_fit(view.report.brief, job);
-  }
 
   const std::uint64_t run = found.run != 0 ? found.run : storage::random_name();
-  // The same on each of the run's disks, if they are up to date.
-  const storage::AttemptId attempt{is_used ? found.newest_claim.number + 1 : 0, run};
-  if (older) storage::go_back_to(*older, folder, attempt);
-  const storage::DiskName disk = folder.claim(run, attempt).disk;
-  if (copied) storage::begin_run_from(*copied, folder, attempt);
-  if (!is_used && !copied)
-    folder.write_record({.run = run, .stamp = {attempt}, .disk_sets = {{disk}}}, disk);
-  if (is_used) launch::InputMark::write(folder.files(), {.since = attempt.number});
-  folder.write_run_record({run, stamp_of(attempt, storage::RunState::open), named.command}, disk);
-  if (copied) fmt::print("It begins from a copy of {}.\n", copied->found().name());
-  if (older)
-    fmt::print("It goes back to {}, once each of its disks has had this command.\n", source.name);
+  if (is_used) {
+    const auto older = storage::CheckpointFolder::checkpoint_in(source.name);
+    check_going_on(folder, job, older);
+    record_anew(folder, run, named.command, older);
+    tell_of_requests(folder);
+  } else {
+    std::optional<storage::OpenCheckpoint> copied;
+    if (!source.folders.empty()) copied = open_and_hold(source, job);
+    record_first(folder, run, named.command, copied);
+    if (copied) fmt::print("It begins from a copy of {}.\n", copied->found().name());
+  }
   fmt::print(
       "The run {} is recorded in {}. Now run this command on every machine, with `resume` in place "
       "of `create{}`.\n",
@@ -197,6 +271,8 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint,
       from_checkpoint ? (sources.empty() ? " --from-checkpoint" : " --from-checkpoint --source ...")
                       : "");
 } catch (const std::runtime_error& error) {
+  // So that a disk that fails to record a source is not taken for a wrong name.
+  if (!sources.empty()) throw;
   throw std::invalid_argument(error.what());
 }
 

@@ -12,7 +12,6 @@
 #include "os/descriptor.hpp"
 #include "storage/anchors.hpp"
 #include "storage/attempt_table.hpp"
-#include "storage/kept_checkpoints.hpp"
 #include "storage/stored_file.hpp"
 
 namespace gridcast::storage {
@@ -31,14 +30,14 @@ constexpr std::string_view kAnchor = "anchor-";
 constexpr std::string_view kRunRecord = "named-";
 constexpr std::string_view kProvisional = "provisional-";
 constexpr std::string_view kPause = "paused-";
+constexpr std::string_view kRequest = "going-back-";
 constexpr std::string_view kCheckpoint = "checkpoint-";
 constexpr std::string_view kTemporary = "temporary-";
 constexpr std::string_view kPart = "rank-";
 constexpr std::string_view kCopy = ".copy";
 
 std::string name_of(std::string_view kind, const Stamp& stamp) {
-  return fmt::format("{}{}-{:016x}-{}", kind, stamp.attempt.number, stamp.attempt.nonce,
-                     stamp.call);
+  return std::string(kind) + text_of(stamp);
 }
 
 std::string copy_mark(DiskName original) { return fmt::format("{}{:016x}", kCopyOf, original); }
@@ -77,6 +76,7 @@ std::optional<Stamp> stamp_in(std::string_view name, std::string_view kind) {
   bool is_ours = rest.empty() || (is_record && rest == kCopy);
   if (kind == kTemporary) is_ours = has_number || rest == kFounding;
   if (kind == kPause || kind == kAnchor) is_ours = has_number;
+  if (kind == kRequest) is_ours = rest.starts_with('.');
   return is_ours ? std::optional(stamp) : std::nullopt;
 }
 
@@ -161,11 +161,12 @@ std::optional<Record> record_in(base::Bytes header) {
 }
 
 template <class Record>
-Record read_stamped(const OpenFolder& files, std::string_view kind, const Stamp& stamp) {
+std::pair<Record, StoredFile> read_stamped(const OpenFolder& files, std::string_view kind,
+                                           const Stamp& stamp) {
   return file_or_its_copy(files, name_of(kind, stamp), [&](const StoredFile& file) {
     const std::optional<Record> record = record_in<Record>(file.header);
     if (!record || record->stamp != stamp) throw std::runtime_error("is another file");
-    return *record;
+    return std::pair(*record, file);
   });
 }
 
@@ -176,6 +177,17 @@ Stamp after_all_of(const AttemptId& attempt) { return {attempt, UINT64_MAX}; }
 void remove(const OpenFolder& files, const Name& entry, const Stamp& now) {
   const Name doomed = temporary_name(now);
   if (files.rename(entry, doomed)) files.remove_all(doomed);
+}
+
+// A person's own files may have such names too.
+bool is_of_a_backup(const OpenFolder& files, const std::string& name) {
+  for (const std::string_view kind : {KeptCheckpoints::kOnADisk, KeptCheckpoints::kInAnArchive}) {
+    if (const std::uint64_t run = hexadecimal_in(name, kind); run != 0)
+      return !KeptCheckpoints(files, run, kind).listed().empty();
+  }
+  return (CheckpointDescription::is_named(name) ||
+          !CheckpointFolder::ranks_among({name}).empty()) &&
+         may_be_stored_file(files, name);
 }
 
 // Another rank may still be removing what its make_room_for() has renamed. To help it in every save
@@ -191,9 +203,7 @@ void finish_removals(const OpenFolder& files, const Stamp& next) {
 
 Name CheckpointFolder::file_of(const Stamp& record) { return name_of(kRecord, record); }
 
-Name CheckpointFolder::folder_of(const Stamp& checkpoint) {
-  return name_of(kCheckpoint, checkpoint);
-}
+Name CheckpointFolder::folder_of(const Stamp& checkpoint) { return checkpoint_name(checkpoint); }
 
 Name CheckpointFolder::file_of(const PartId& part, bool is_copy) {
   return folder_of(part.checkpoint) / fmt::format("{}{}{}", kPart, part.rank, is_copy ? kCopy : "");
@@ -205,8 +215,11 @@ std::optional<Stamp> CheckpointFolder::checkpoint_in(std::string_view name) {
 
 std::set<std::uint64_t> CheckpointFolder::ranks_among(const std::vector<std::string>& names) {
   std::set<std::uint64_t> ranks;
-  for (std::string_view name : names) {
-    if (std::uint64_t rank = 0; take(name, kPart, rank, 10)) ranks.insert(rank);
+  for (const std::string& name : names) {
+    std::string_view rest = name;
+    std::uint64_t rank = 0;
+    if (take(rest, kPart, rank, 10) && name == file_of({.rank = rank}, !rest.empty()).filename())
+      ranks.insert(rank);
   }
   return ranks;
 }
@@ -221,7 +234,7 @@ void Listing::add_to(Votes& votes) const {
     votes.blank.insert(disk);
     return;
   }
-  if (!is_copy) votes.originals.insert(disk);
+  if (!is_copy && !may_be_copy) votes.originals.insert(disk);
 }
 
 Listing CheckpointFolder::list() const {
@@ -253,9 +266,14 @@ Listing CheckpointFolder::list() const {
 }
 
 Listing CheckpointFolder::examine() const {
-  Listing found = list();
-  add_what_the_record_shows(found);
-  return found;
+  for (Listing found = list();;) {
+    add_what_the_record_shows(found);
+    // A live run may have replaced the record since the listing.
+    if (!found.may_be_copy) return found;
+    const Listing now = list();
+    if (now.newest_record == found.newest_record) return found;
+    found = now;
+  }
 }
 
 // It may have been copied into a folder that had a name already, or have taken one of its own
@@ -276,16 +294,20 @@ std::set<DiskName> CheckpointFolder::originals_by(const DiskRecord& record) cons
 }
 
 CheckpointFolder::Copy CheckpointFolder::add_what_the_record_shows(Listing& found) const {
-  if (found.newest_record == Stamp()) return {};
   StoredFile file;
+  DiskRecord record;
   try {
-    file = file_or_its_copy(files_, file_of(found.newest_record),
-                            [](StoredFile read) { return read; });
+    if (found.newest_record != Stamp())
+      std::tie(record, file) = read_stamped<DiskRecord>(files_, kRecord, found.newest_record);
   } catch (const std::runtime_error&) {
-    return {};  // Whoever needs the record is told why it cannot be read.
+    found.may_be_copy = true;  // Whoever needs the record is told why it cannot be read.
+    return {};
   }
-  const DiskRecord record = record_in<DiskRecord>(file.header).value_or(DiskRecord());
-  if (record.stamp != found.newest_record) return {};
+  found.holds_backup =
+      !record.checkpoint && std::ranges::any_of(files_.names_in(), [this](const std::string& name) {
+        return is_of_a_backup(files_, name);
+      });
+  if (found.newest_record == Stamp()) return {};
   if (found.run == 0) found.run = record.run;
   found.newest_claim = std::max(found.newest_claim, record.stamp.attempt);
   const std::set<DiskName> originals = originals_by(record);
@@ -343,7 +365,7 @@ void CheckpointFolder::rename_disk(const std::set<DiskName>& originals, DiskName
 }
 
 DiskRecord CheckpointFolder::read_record(const Stamp& stamp) const {
-  return read_stamped<DiskRecord>(files_, kRecord, stamp);
+  return read_stamped<DiskRecord>(files_, kRecord, stamp).first;
 }
 
 std::vector<DiskRecord> CheckpointFolder::read_records() const {
@@ -363,7 +385,7 @@ std::vector<DiskRecord> CheckpointFolder::read_records() const {
 }
 
 RunRecord CheckpointFolder::read_run_record(const Stamp& stamp) const {
-  auto record = read_stamped<RunRecord>(files_, kRunRecord, stamp);
+  auto record = read_stamped<RunRecord>(files_, kRunRecord, stamp).first;
   if (stamp.call > static_cast<std::uint64_t>(RunState::finished))
     throw std::runtime_error("tells of a state that needs a later release");
   return record;
@@ -388,13 +410,31 @@ std::set<std::uint64_t> CheckpointFolder::ranks_in(const Stamp& checkpoint) cons
 PartList CheckpointFolder::list_parts() const {
   PartList parts;
   for (const std::string& name : files_.names_in()) {
+    const std::optional<Stamp> stamp = stamp_in(name, kCheckpoint);
+    if (!stamp) continue;
     try {
-      if (const auto stamp = stamp_in(name, kCheckpoint)) parts.add(*stamp, ranks_in(*stamp));
-    } catch (const std::system_error&) {
-      continue;  // Other disks may have all that is in it.
+      parts.add(*stamp, ranks_in(*stamp));
+    } catch (const std::system_error& error) {
+      parts.add_unread(*stamp, error.what());
     }
   }
   return parts;
+}
+
+std::set<Stamp> CheckpointFolder::requested_checkpoints() const {
+  std::set<Stamp> checkpoints;
+  Stamp last;
+  Stamp newest_record;
+  for (const std::string_view name : files_.names_in()) {
+    newest_record = std::max(newest_record, stamp_in(name, kRecord).value_or(Stamp()));
+    const std::optional<Stamp> command = stamp_in(name, kRequest);
+    if (!command || *command < last) continue;
+    const std::optional<Stamp> checkpoint = checkpoint_in(name.substr(name.find('.') + 1));
+    if (!checkpoint) continue;
+    if (std::exchange(last, *command) != *command) checkpoints.clear();
+    checkpoints.insert(*checkpoint);
+  }
+  return last > newest_record ? checkpoints : std::set<Stamp>();
 }
 
 // NFS asks its server when a file is opened, and may answer a mere stat() from its cache.
@@ -447,6 +487,7 @@ Listing CheckpointFolder::claim_once(std::uint64_t run, const AttemptId& attempt
   AttemptTable(files_).note_claim(attempt);
   Listing found = require_newest(run, attempt);
   found.is_copy = examined.is_copy;
+  found.may_be_copy = examined.may_be_copy;
   if (found.disk == 0)
     throw std::runtime_error(files_.path_of(kDisk).string() +
                              " does not hold a disk's name: remove it");
@@ -500,11 +541,40 @@ void CheckpointFolder::keep_parts(std::span<const std::pair<PartId, bool>> parts
   }
 }
 
+void CheckpointFolder::keep(const CheckpointDescription& checkpoint) const {
+  const KeptCheckpoints kept(files_, checkpoint.run);
+  const Stamp& stamp = checkpoint.checkpoint;
+  with_room(files_, checkpoint.run, [&] {
+    if (kept.lists(stamp)) return;
+    try {
+      kept.begin(stamp);
+      link_parts(files_, folder_of(stamp), kept.partial_folder_of(stamp));
+      kept.complete(stamp, checkpoint);
+    } catch (const std::runtime_error&) {
+      if (!kept.lists(stamp)) throw;  // Otherwise another that shares the disk was first.
+    }
+  });
+}
+
+// Only going back leads to a record whose checkpoint is older than an earlier record's. The newest
+// record here may never have been confirmed, so those before it count too.
+void CheckpointFolder::keep_those_passed_over_by(const DiskRecord& record) const try {
+  const auto is_passed_over = [&](const std::optional<Stamp>& it) {
+    return record.checkpoint && it > record.checkpoint && it < Stamp{record.stamp.attempt};
+  };
+  if (std::ranges::none_of(files_.names_in(), is_passed_over, checkpoint_in)) return;
+  for (const DiskRecord& earlier : read_records()) {
+    if (is_passed_over(earlier.checkpoint) && files_.has(folder_of(*earlier.checkpoint)))
+      keep(CheckpointDescription::of(earlier));
+  }
+} catch (const std::system_error& error) {
+  if (!is_lack_of_room(error)) throw;
+}
+
 void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
-                                   std::span<const std::byte> header, DiskName disk,
-                                   const AttemptId& writer) const {
+                                   std::span<const std::byte> header, DiskName disk) const {
   const auto require_right = [&] {
-    if (require_newest(run, std::max(stamp.attempt, writer)).disk != disk)
+    if (require_newest(run, stamp.attempt).disk != disk)
       throw std::runtime_error(path().string() + " was emptied or replaced during a save");
   };
   for (const std::string_view ending : {std::string_view(), kCopy}) {
@@ -528,12 +598,13 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
   require_right();
 }
 
-void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk,
-                                    const AttemptId& writer) const {
+void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) const {
+  require_newest(record.run, record.stamp.attempt);
+  keep_those_passed_over_by(record);
   base::Bytes header = base::encode(record);
   if (record.names.empty()) header.pop_back();
   with_room(files_, record.run,
-            [&] { write_twice(kRecord, record.run, record.stamp, header, disk, writer); });
+            [&] { write_twice(kRecord, record.run, record.stamp, header, disk); });
   touch_lasting_files();
 }
 
@@ -549,6 +620,14 @@ void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) 
       if (stamp_in(name, kind).value_or(record.stamp) < record.stamp) files_.unlink(name);
     }
   }
+}
+
+void CheckpointFolder::write_request(std::uint64_t run, const AttemptId& command,
+                                     const Stamp& checkpoint) const {
+  const Name request = name_of(kRequest, {command}) + '.' + name_of(kCheckpoint, checkpoint);
+  with_room(files_, run, [&] { make_name(files_, request); });
+  files_.sync();
+  require_newest(run, command);
 }
 
 // Each life is a name of its own, so that the lists of launchers that share the folder add up.
@@ -623,7 +702,7 @@ void CheckpointFolder::touch_lasting_files() const {
   for (const std::string& name : files_.names_in()) {
     if (name == kDisk || name.starts_with(kReadsInput) || hexadecimal_in(name, kRun) != 0 ||
         stamp_in(name, kClaim) || stamp_in(name, kRunRecord) || stamp_in(name, kRecord) ||
-        stamp_in(name, kProvisional)) {
+        stamp_in(name, kProvisional) || stamp_in(name, kRequest)) {
       touch(files_, name);
     }
     if (const std::uint64_t run = run_in(name, KeptCheckpoints::kOnADisk); run != 0)
@@ -635,6 +714,7 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
                                          std::uint64_t own_rank) const {
   const Listing found = require_newest(confirmed.run, confirmed.stamp.attempt);
   if (found.newest_record < confirmed.stamp) return;
+  keep_those_passed_over_by(confirmed);
   // Once a copy is a disk of its own, it says nothing of its original, even if it is dropped later.
   const auto has_own_name = [&](const DiskSet& set) {
     return found.names().place_in(set) == found.disk;
@@ -645,7 +725,8 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
     }
   }
   for (const std::string& name : files_.names_in()) {
-    for (const std::string_view kind : {kAnchor, kClaim, kRecord, kCheckpoint, kTemporary}) {
+    for (const std::string_view kind :
+         {kAnchor, kClaim, kRecord, kRequest, kCheckpoint, kTemporary}) {
       const std::optional<Stamp> stamp = stamp_in(name, kind);
       const Stamp first_kept = kind == kClaim ? Stamp{confirmed.stamp.attempt} : confirmed.stamp;
       if (!stamp || *stamp >= first_kept) continue;
@@ -665,6 +746,7 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
 }
 
 void CheckpointFolder::make_room_for(const Stamp& next, const DiskRecord& confirmed) const {
+  keep_those_passed_over_by(confirmed);
   for (const std::string& name : files_.names_in()) {
     const std::optional<Stamp> checkpoint = stamp_in(name, kCheckpoint);
     if (checkpoint && checkpoint == confirmed.checkpoint) continue;

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/codec.hpp"
+#include "storage/kept_checkpoints.hpp"
 #include "storage/part_list.hpp"
 #include "storage/run_record.hpp"
 #include "storage/stored_file.hpp"
@@ -28,14 +29,17 @@ struct Listing {
   DiskName copy_of = 0;      // The disk from which it was copied, while it may answer for that.
   std::uint64_t merged = 0;  // As in FolderNames.
   bool is_founding = false;  // A job that began afresh has claimed it, and has confirmed no record.
-  bool is_copy = false;      // Its newest record was not written here. list() does not tell.
+  // Only examine() tells these three.
+  bool is_copy = false;       // Its newest record was not written here.
+  bool may_be_copy = false;   // That record cannot be read, so this is unknown.
+  bool holds_backup = false;  // Its record has no checkpoint, but a copy or an older one lies here.
 
   FolderNames names() const { return {disk, copy_of, merged}; }
   void add_to(Votes& votes) const;
   bool operator==(const Listing&) const = default;
   auto fields() {
     return std::tie(disk, run, newest_claim, newest_record, checkpoints, newest_run_record, copy_of,
-                    merged, is_founding, is_copy);
+                    merged, is_founding, is_copy, may_be_copy, holds_backup);
   }
 };
 
@@ -84,7 +88,10 @@ class CheckpointFolder {
   bool is_provisional(const Stamp& run_record) const;
   PausedLives read_pause() const;
   std::set<std::uint64_t> ranks_in(const Stamp& checkpoint) const;
-  PartList list_parts() const;  // A checkpoint whose folder cannot be read has none.
+  PartList list_parts() const;
+  // What the last command to go back has named, unless the disk has had a record since. There are
+  // several only if commands came at once. See going_back.hpp.
+  std::set<Stamp> requested_checkpoints() const;
   // When it was last touched, by the file system's clock, or 0. That changes while its job lives.
   std::int64_t time_of_claim(const AttemptId& attempt) const;
   // In bytes, if it is like the largest here.
@@ -102,9 +109,11 @@ class CheckpointFolder {
                   const OnProgress& on_progress = {}) const;
   // After write_part(). It does nothing if there is no room. See kept_checkpoints.hpp.
   void keep_parts(std::span<const std::pair<PartId, bool /*is_copy*/>> parts) const;
-  // Throws unless no newer attempt than the record's, or the `writer`, has a claim even afterwards,
-  // and this is still that disk.
-  void write_record(const DiskRecord& record, DiskName disk, const AttemptId& writer = {}) const;
+  // Makes one that lies here a kept one, if it is none yet.
+  void keep(const CheckpointDescription& checkpoint) const;
+  // Throws unless no newer attempt than the record's has a claim even afterwards, and this is still
+  // that disk.
+  void write_record(const DiskRecord& record, DiskName disk) const;
   void write_record_if_missing(const DiskRecord& record, DiskName disk) const;
   // Likewise. It then removes the older ones, and older attempts' pauses.
   void write_run_record(const RunRecord& record, DiskName disk) const;
@@ -112,6 +121,8 @@ class CheckpointFolder {
   // does.
   void write_pause(std::uint64_t run, const AttemptId& attempt,
                    const std::set<std::uint64_t>& lives) const;
+  // After the claim of `command`. It throws as write_record() does.
+  void write_request(std::uint64_t run, const AttemptId& command, const Stamp& checkpoint) const;
   // A finish is provisional from before it is written until most disks are known to have it.
   void set_provisional(const Stamp& run_record, bool is_so) const;
   // Makes the folder and its name if need be, and throws unless a file can be written there.
@@ -138,8 +149,8 @@ class CheckpointFolder {
   DiskName name_for_copy(const Stamp& record, std::uint64_t origin, const AttemptId& attempt) const;
   void rename_disk(const std::set<DiskName>& originals, DiskName own) const;
   void write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
-                   std::span<const std::byte> header, DiskName disk,
-                   const AttemptId& writer = {}) const;
+                   std::span<const std::byte> header, DiskName disk) const;
+  void keep_those_passed_over_by(const DiskRecord& record) const;
   Listing require_newest(std::uint64_t run, const AttemptId& attempt) const;
 
   OpenFolder files_;

@@ -1,6 +1,7 @@
 #include "storage/disk_verdict.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -13,6 +14,11 @@ using Kind = DiskVerdict::Kind;
 
 constexpr const char* kPartsWithoutARecord =
     "the folder holds checkpoints, but no `confirmed-` file says which is whole";
+
+constexpr const char* kOrFromACopy =
+    " (if other machines' disks do, copy it out with `gridcast checkpoints --copy-to`, and begin "
+    "from "
+    "that copy)";
 
 bool counts(FolderState state) { return state >= FolderState::empty; }
 
@@ -54,6 +60,7 @@ class Judge {
 
   DiskVerdict verdict(const std::optional<DiskRecord>& record) const {
     if (std::string why = strangers(); !why.empty()) return {Kind::refuse, why};
+    if (std::string why = unused_backup(record); !why.empty()) return {Kind::refuse, why};
     if (newest_ == Stamp()) return without_a_record();
     if (!record || record->stamp < newest_)
       return {Kind::wait, "none here can read the newest `confirmed-` file"};
@@ -72,14 +79,80 @@ class Judge {
     };
     if (!record->checkpoint && std::ranges::any_of(counted_, has_only_parts))
       return {Kind::refuse, kPartsWithoutARecord};
-    DiskVerdict verdict = with_seats(*record);
+    DiskVerdict verdict = terms_.heeds_requests && requests_stand(*record)
+                              ? after_requests(*record)
+                              : with_seats(*record, "the newest checkpoint");
     if (!verdict.may_begin() || terms_.named_run == 0) return verdict;
     if (std::string why = doubt_of_copies(); !why.empty()) return {Kind::wait, why};
     verdict.change = change_of_voters(*record);
     return verdict;
   }
 
+  // Before the first checkpoint there is none to go back to, or to name in a request's place.
+  bool requests_stand(const DiskRecord& record) const {
+    const auto is_not_passed = [this](std::size_t at) {
+      return !disks_[at].requests.empty() && disks_[at].listing.newest_record == newest_;
+    };
+    return record.checkpoint && (std::ranges::any_of(counted_, is_not_passed) ||
+                                 (!record.disk_sets.empty() && have_most_requested(record)));
+  }
+
  private:
+  bool have_most_requested(const DiskRecord& record) const {
+    Votes votes;
+    for (const std::size_t at : counted_) {
+      if (!disks_[at].requests.empty()) disks_[at].listing.add_to(votes);
+    }
+    return lack_of_majority(record, votes, /*is_live=*/true).empty();
+  }
+
+  DiskVerdict after_requests(const DiskRecord& record) const {
+    std::map<Stamp, std::vector<std::string>> askers;
+    std::optional<CheckpointDescription> source;
+    for (const std::size_t at : counted_) {
+      for (const BackRequest& request : disks_[at].requests) {
+        askers[request.checkpoint].push_back(disks_[at].owner);
+        if (request.description) source = request.description;
+      }
+    }
+    std::vector<std::string> asked;
+    asked.reserve(askers.size());
+    for (const auto& [checkpoint, owners] : askers)
+      asked.push_back(
+          fmt::format("{} on {}", checkpoint_name(checkpoint), fmt::join(owners, ", ")));
+    const auto objection = [&](Kind kind, std::string_view why) {
+      return DiskVerdict{
+          kind, fmt::format(
+                    "the run was asked to go back to {}, but {}. Give `gridcast create "
+                    "--from-checkpoint --source NAME` with one name on every machine. To go "
+                    "on from the newest, that name is {}",
+                    fmt::join(asked, " and to "), why, checkpoint_name(record.checkpoint.value()))};
+    };
+    if (askers.size() > 1) return objection(Kind::refuse, "those differ");
+    const Stamp& wanted = askers.begin()->first;
+    if (wanted == record.checkpoint) return with_seats(record, "the newest checkpoint");
+    const Kind lack = may_more_come(record) ? Kind::wait : Kind::refuse;
+    if (!terms_.lost_disks && !have_most_requested(record))
+      return objection(lack, "those are not over half of its disks");
+    if (!source) return objection(lack, std::string("no disk here has that one") + kOrFromACopy);
+    DiskRecord older = record;
+    std::tie(older.checkpoint, older.ranks, older.layout, older.names) =
+        std::tie(wanted, source->ranks, source->layout, source->names);
+    DiskVerdict verdict = with_seats(older, "that one");
+    if (!verdict.may_begin()) return objection(verdict.kind, verdict.why + kOrFromACopy);
+    verdict.gone_back = std::move(older);
+    return verdict;
+  }
+
+  std::string unused_backup(const std::optional<DiskRecord>& record) const {
+    if (newest_ != Stamp() && (!record || record->stamp < newest_ || record->checkpoint)) return "";
+    for (const std::size_t at : counted_) {
+      if (disks_[at].listing.holds_backup)
+        return fmt::format("the folder of {} {}", disks_[at].owner, kHoldsABackup);
+    }
+    return "";
+  }
+
   // A copy of a run's only disk is all of its disks. But if an attempt has begun on the teller's
   // copy and left no record there, then it may have gone on from other copies. Its ranks would have
   // left a record on some disk that has its claim, unless all could be on the other machines.
@@ -179,7 +252,7 @@ class Judge {
     return parts->ranks_below(record.ranks, *record.checkpoint);
   }
 
-  DiskVerdict with_seats(const DiskRecord& record) const {
+  DiskVerdict with_seats(const DiskRecord& record, std::string_view checkpoint) const {
     DiskVerdict verdict{record.checkpoint ? Kind::restore : Kind::afresh};
     std::vector<std::size_t>& seats = verdict.seats;
     std::set<std::uint64_t> lacking;
@@ -189,10 +262,14 @@ class Judge {
       if (find_parts(at, record, lacking)) seats.push_back(at);
     }
     if (!lacking.empty()) {
-      return {may_more_come(record) ? Kind::wait : Kind::refuse,
-              fmt::format(
-                  "no disk here has rank {}'s part of the newest checkpoint{}", *lacking.begin(),
-                  lacking.size() > 1 ? fmt::format(", or {} more", lacking.size() - 1) : "")};
+      for (const std::size_t at : counted_) {
+        const std::string why = disks_[at].parts.value().why_unread(record.checkpoint.value());
+        if (!why.empty()) return {Kind::wait, fmt::format("{} {}", disks_[at].owner, why)};
+      }
+      return {
+          may_more_come(record) ? Kind::wait : Kind::refuse,
+          fmt::format("no disk here has rank {}'s part of {}{}", *lacking.begin(), checkpoint,
+                      lacking.size() > 1 ? fmt::format(", or {} more", lacking.size() - 1) : "")};
     }
     const auto tells = [this](std::size_t at) { return can_tell(at); };
     const auto first = std::ranges::find_if(counted_, tells);
@@ -279,6 +356,10 @@ std::vector<FolderState> states_of(std::span<const SeenDisk> disks, std::uint64_
 
 std::optional<std::size_t> teller_among(std::span<const SeenDisk> disks, std::uint64_t named_run) {
   return Judge(disks, {.named_run = named_run}).teller();
+}
+
+bool requests_stand(std::span<const SeenDisk> disks, const DiskRecord& newest) {
+  return Judge(disks, {.named_run = newest.run}).requests_stand(newest);
 }
 
 DiskVerdict judge_disks(std::span<const SeenDisk> disks, const std::optional<DiskRecord>& newest,

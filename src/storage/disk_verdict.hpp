@@ -7,6 +7,7 @@
 #pragma once
 
 #include "storage/checkpoint_folder.hpp"
+#include "storage/going_back.hpp"
 #include "storage/part_list.hpp"
 #include "storage/voter_change.hpp"
 
@@ -23,9 +24,10 @@ struct SeenDisk {
   std::optional<PartList> parts = {};  // None: nobody has looked, so it may have any.
   bool has_ranks = true;               // Even if it is given no seat.
   std::string host = {};
-  // Only launchers know these two.
+  // Only launchers know these three.
   bool has_begun = false;   // Its newest record of the run is an attempt's, and not from `create`.
   bool is_watched = false;  // As in Votes.
+  std::vector<BackRequest> requests = {};
 };
 
 // The first that fits is a disk's state. Only the last four are read or counted.
@@ -47,7 +49,8 @@ struct DiskTerms {
   bool is_live = false;     // It has claimed the disks already. See lack_of_majority().
   // For a named run's next attempt: whether the machines of these disks have nodes for all ranks.
   std::function<bool(const std::vector<bool>&)> can_hold_all_ranks = {};
-  bool any_grid = false;  // The program's state does not depend on where its ranks are.
+  bool any_grid = false;        // The program's state does not depend on where its ranks are.
+  bool heeds_requests = false;  // It is to found an attempt, and so decides on going back.
 };
 
 struct DiskVerdict {
@@ -62,9 +65,17 @@ struct DiskVerdict {
   std::vector<std::size_t> seats = {};
   std::size_t needed = 0;
   VoterChange change = {};  // Of a named run. It holds once these disks have all been claimed.
+  // If the run is to go back: the record with that checkpoint, to which the seats then belong.
+  std::optional<DiskRecord> gone_back = {};
 
   bool may_begin() const { return kind == Kind::afresh || kind == Kind::restore; }
 };
+
+// It follows a folder's name. See Listing::holds_backup.
+inline constexpr std::string_view kHoldsABackup =
+    "holds a copy, an archive or kept checkpoints, but no record of a run that has them. To go on "
+    "from one, use `gridcast create --from-checkpoint --source FOLDER`. To begin afresh, choose "
+    "another folder";
 
 // Each rank's home, as its row and column, and whether the edges are neighbours.
 std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes, bool wraps);
@@ -77,6 +88,8 @@ bool is_one_shared_folder(std::span<const SeenDisk> disks);
 std::vector<FolderState> states_of(std::span<const SeenDisk> disks, std::uint64_t named_run);
 // The first disk that can read the run's newest record. It is long, so only one is asked for it.
 std::optional<std::size_t> teller_among(std::span<const SeenDisk> disks, std::uint64_t named_run);
+// Whether the disks' requests to go back stand, by the rules in going_back.hpp.
+bool requests_stand(std::span<const SeenDisk> disks, const DiskRecord& newest);
 // `newest` is the teller's record, if there is a teller.
 DiskVerdict judge_disks(std::span<const SeenDisk> disks, const std::optional<DiskRecord>& newest,
                         const DiskTerms& terms);

@@ -40,14 +40,12 @@ class Search {
   void look_in(const fs::path& given) {
     const OpenFolder files(given);
     if (!files.has({})) throw std::invalid_argument(given.string() + " is no folder");
-    if (const auto description = CheckpointDescription::read(files, {})) {
-      note(*description, kind_of_folder(given));
-      folders_.push_back({given, description->checkpoint});
-    } else if (const auto kind = kind_within(fs::canonical(given).filename().string())) {
+    if (const auto kind = kind_within(fs::canonical(given).filename().string())) {
       look_among_kept(given, *kind);
     } else {
       look_at_disk(given);
     }
+    look_for_copy(files);
   }
 
   std::vector<FoundCheckpoint> finish() {
@@ -55,6 +53,7 @@ class Search {
     for (auto& [key, checkpoint] : found_ | std::views::reverse) {
       if (newest_.contains(key.first) && key.second == newest_[key.first].second)
         checkpoint.kinds.insert(Kind::newest);
+      checkpoint.is_requested = requested_.contains(key.second);
       if (checkpoint.kinds.empty()) continue;  // Only a disk that is behind has it as its newest.
       std::map<std::uint64_t, std::uintmax_t> sizes;
       for (const Folder& folder : folders_) {
@@ -63,22 +62,37 @@ class Search {
       for (const auto& [rank, size] : sizes) checkpoint.bytes += size;
       all.push_back(std::move(checkpoint));
     }
+    order_the_archived(all);
     // After going back, a run's newest is not its last.
     std::ranges::stable_partition(all,
                                   [](const auto& it) { return it.kinds.contains(Kind::newest); });
     return all;
   }
 
-  // After finish(). Those of records count only if no other disk has one as new.
-  std::vector<std::string> flaws(const Stamp& newer_than = {}) const {
+  // After finish(): whatever may hide a checkpoint that is newer than `chosen`.
+  std::vector<std::string> doubts_of(const FoundCheckpoint* chosen) const {
     std::vector<std::string> lines;
     for (const auto& [stamp, line] : unread_records_) {
       const auto is_as_new = [&stamp = stamp](const auto& it) { return it.second.first >= stamp; };
       if (std::ranges::none_of(newest_, is_as_new)) lines.push_back(line);
     }
+    if (chosen != nullptr && chosen->kinds.contains(Kind::newest)) return lines;
+    // Only descriptions tell where stamps do not give the order.
+    const bool do_stamps_tell =
+        std::ranges::none_of(turns_, [](auto& it) { return it.second > 0; });
     for (const auto& [stamp, line] : undescribed_) {
       const auto is_it = [&stamp = stamp](const auto& it) { return it.first.second == stamp; };
-      if (stamp > newer_than && std::ranges::none_of(found_, is_it)) lines.push_back(line);
+      const bool is_older = chosen != nullptr && do_stamps_tell && stamp != Stamp() &&
+                            stamp < chosen->description.checkpoint;
+      if (!is_older && std::ranges::none_of(found_, is_it)) lines.push_back(line);
+    }
+    return lines;
+  }
+
+  std::vector<std::string> flaws() const {
+    std::vector<std::string> lines;
+    for (const auto* kind : {&unread_records_, &undescribed_}) {
+      for (const auto& [stamp, line] : *kind) lines.push_back(line);
     }
     return lines;
   }
@@ -93,6 +107,43 @@ class Search {
     FoundCheckpoint& checkpoint = found_[{description.run, description.checkpoint}];
     if (checkpoint.kinds.empty()) checkpoint.description = description;
     if (kind) checkpoint.kinds.insert(*kind);
+    if (kind == Kind::archived) turns_[description.checkpoint] = description.turn;
+  }
+
+  // They change places only among themselves.
+  void order_the_archived(std::vector<FoundCheckpoint>& all) {
+    auto places = all | std::views::filter([this](const FoundCheckpoint& it) {
+                    return turns_.contains(it.description.checkpoint);
+                  });
+    std::vector<FoundCheckpoint> archived(places.begin(), places.end());
+    std::ranges::stable_sort(archived, std::greater(), [this](const FoundCheckpoint& it) {
+      return std::pair(it.description.run, turns_[it.description.checkpoint]);
+    });
+    std::ranges::move(archived, places.begin());
+  }
+
+  // A folder may be a copy, and a run's disk or an archive as well.
+  void look_for_copy(const OpenFolder& files) {
+    const std::vector<std::string> names = files.names_in();
+    const auto description = CheckpointDescription::read(files, {});
+    if (!description) {
+      const auto is_one = [&](const std::string& name) {
+        return CheckpointDescription::is_named(name) && may_be_stored_file(files, name);
+      };
+      if (std::ranges::any_of(names, is_one))
+        undescribed_.emplace(Stamp(), files.path().string() + " has no whole description");
+      return;
+    }
+    note(*description, kind_of_folder(files.path()));
+    folders_.push_back({files.path(), description->checkpoint});
+    const auto is_of_another_run = [&](const std::string& name) {
+      const std::uint64_t run =
+          std::max(CheckpointFolder::run_in(name, "run-"),
+                   CheckpointFolder::run_in(name, KeptCheckpoints::kInAnArchive));
+      return run != 0 && run != description->run;
+    };
+    if (std::ranges::any_of(names, is_of_another_run))
+      found_[{description->run, description->checkpoint}].is_stray = true;
   }
 
   void look_at_disk(const fs::path& given) {
@@ -102,11 +153,12 @@ class Search {
       note(CheckpointDescription::of(*record), {});
       newest_[record->run] = std::max(newest_[record->run], {record->stamp, *record->checkpoint});
     }
+    requested_.merge(disk.requested_checkpoints());
     for (const std::string& name : disk.files().names_in()) {
       if (const auto stamp = CheckpointFolder::checkpoint_in(name))
         folders_.push_back({given / name, *stamp});
       const std::optional<Kind> kind = kind_within(name);
-      if (kind == Kind::kept && !record)
+      if (kind == Kind::kept && disk.list().newest_record == Stamp())
         unread_records_.emplace(Stamp(),
                                 given.string() + " has no `confirmed-` file that can be read");
       if (kind && fs::is_directory(given / name)) look_among_kept(given / name, *kind);
@@ -153,6 +205,9 @@ class Search {
       checkpoint.is_held = checkpoint.is_held || name == KeptCheckpoints::kHeld;
       for (const std::uint64_t rank : CheckpointFolder::ranks_among({name})) {
         const std::optional<struct stat> status = files.status(name);
+        if (!status && errno != ENOENT)
+          throw std::system_error(errno, std::generic_category(),
+                                  "cannot read " + files.path_of(name).string());
         if (!status || rank >= checkpoint.description.ranks) continue;
         place.ranks.insert(rank);
         sizes[rank] = status->st_size;
@@ -161,15 +216,18 @@ class Search {
       }
     }
     checkpoint.places.push_back(std::move(place));
-  } catch (const std::system_error&) {
-    return;  // Other folders may have all that is in it.
+  } catch (const std::system_error& error) {
+    // On NFS, one that a live run has just removed is stale.
+    if (error.code().value() != ESTALE) checkpoint.unread.emplace_back(error.what());
   }
 
   std::map<std::pair<std::uint64_t, Stamp>, FoundCheckpoint> found_;  // By run and stamp.
   std::map<std::uint64_t, std::pair<Stamp, Stamp>> newest_;  // By run: a record, and what it names.
   std::vector<Folder> folders_;
-  std::map<Stamp, std::string> unread_records_;
-  std::map<Stamp, std::string> undescribed_;
+  std::multimap<Stamp, std::string> unread_records_;
+  std::multimap<Stamp, std::string> undescribed_;
+  std::map<Stamp, std::uint64_t> turns_;  // Of those in an archive.
+  std::set<Stamp> requested_;
 };
 
 std::vector<std::uint64_t> ranks_outside(const std::set<std::uint64_t>& here, std::uint64_t ranks) {
@@ -218,7 +276,7 @@ std::vector<File> FoundCheckpoint::open_files_of(std::uint64_t rank) const {
 
 void FoundCheckpoint::use_part_among(std::span<const File> files, std::uint64_t rank,
                                      const std::function<void(const OpenStoredFile&)>& use) const {
-  std::string flaw = "no file of it is here";
+  std::string flaw = unread.empty() ? "no file of it is here" : unread.front();
   for (const File& file : files) {
     try {
       if (!file.open) throw std::runtime_error(file.flaw);
@@ -245,9 +303,9 @@ FoundCheckpoint choose_checkpoint(const std::vector<fs::path>& folders, std::str
   Search search(folders);
   std::vector<FoundCheckpoint> found = search.finish();
   if (name.empty()) {
-    const bool is_known = !found.empty() && found.front().kinds.contains(Kind::newest);
-    const Stamp last = found.empty() ? Stamp() : found.front().description.checkpoint;
-    const auto flaws = search.flaws(is_known ? Stamp{{UINT64_MAX}} : last);
+    if (!std::ranges::all_of(found, &FoundCheckpoint::is_stray))
+      std::erase_if(found, std::mem_fn(&FoundCheckpoint::is_stray));
+    const auto flaws = search.doubts_of(found.empty() ? nullptr : &found.front());
     if (!flaws.empty())
       throw std::invalid_argument(flaws.front() +
                                   ", so the newest is not known. Name a checkpoint");
@@ -299,7 +357,12 @@ bool OpenCheckpoint::open_files() {
 }
 
 std::vector<std::string> OpenCheckpoint::flaws() const {
-  std::vector<std::string> lines;
+  std::vector<std::string> lines = found_.unread;
+  for (const std::uint64_t rank : std::views::iota(std::uint64_t{0}, found_.description.ranks)) {
+    const auto has_it = [rank](const auto& place) { return place.ranks.contains(rank); };
+    if (!files_.contains(rank) && std::ranges::any_of(found_.places, has_it))
+      lines.push_back(fmt::format("rank {}'s part has gone", rank));
+  }
   for (const auto& [rank, files] : files_) {
     for (const File& file : files) {
       try {
@@ -342,20 +405,26 @@ void OpenCheckpoint::copy_parts(const OpenFolder& files, const OpenFolder::Name&
 
 // The description comes first, so that a copy that is cut short shows what it lacks.
 std::vector<std::uint64_t> OpenCheckpoint::copy_out(const fs::path& folder) const {
-  const CheckpointDescription& description = found_.description;
+  CheckpointDescription description = found_.description;
+  description.turn = 0;
   const OpenFolder files(folder);
   files.make();
   const auto is_draft = [](std::string_view name) { return name.starts_with(kDraftPrefix); };
+  // In this order, since another machine may be adding its own parts.
+  const bool was_empty = std::ranges::all_of(files.names_in(), is_draft);
   const std::optional<CheckpointDescription> there = CheckpointDescription::read(files, {});
   if (there ? there->run != description.run || there->checkpoint != description.checkpoint
-            : !std::ranges::all_of(files.names_in(), is_draft)) {
+            : !was_empty) {
     throw std::invalid_argument(fmt::format("{} holds something else than {}. Nothing was changed",
                                             folder.string(), found_.name()));
   }
   files.sync_those_above();
   description.write(files, {});
   copy_parts(files, {}, description);
-  return ranks_outside(CheckpointFolder::ranks_among(files.names_in()), description.ranks);
+  std::vector<std::uint64_t> missing =
+      ranks_outside(CheckpointFolder::ranks_among(files.names_in()), description.ranks);
+  if (!missing.empty() && !found_.unread.empty()) throw std::runtime_error(found_.unread.front());
+  return missing;
 }
 
 void hold_checkpoint(const fs::path& folder) {

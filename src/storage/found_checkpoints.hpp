@@ -26,6 +26,10 @@ struct FoundCheckpoint {
   CheckpointDescription description;
   std::set<Kind> kinds;
   bool is_held = false;
+  bool is_requested = false;  // Some disk is asked to go back to it.
+  // It is a copy that lies in another run's folder or archive, so only its name chooses it.
+  bool is_stray = false;
+  std::vector<std::string> unread;  // Why some of its folders cannot be listed.
   std::vector<Place> places;
   std::uintmax_t bytes = 0;  // Of one file for each rank.
 
@@ -40,7 +44,7 @@ struct FoundCheckpoint {
 };
 
 // Each folder may be a run's disk, an archive, a folder within those, or a copy of one checkpoint.
-// A run's newest comes first. `flaws` gets a line for each that no file describes any more.
+// A run's newest comes first. `flaws` gets a line for each record or description that is not whole.
 std::vector<FoundCheckpoint> find_checkpoints(const std::vector<std::filesystem::path>& folders,
                                               std::vector<std::string>* flaws = nullptr);
 // The one that has this name, or with none the newest. Throws std::invalid_argument if there is no

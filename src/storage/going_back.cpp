@@ -1,80 +1,45 @@
 #include "storage/going_back.hpp"
 
-#include <fmt/format.h>
-
 namespace gridcast::storage {
-namespace {
 
 using Name = OpenFolder::Name;
 
-// Disks that had the same record get the same stamp, and one that was behind stays behind.
-Stamp stamp_after(Stamp last) {
-  constexpr std::uint64_t kPastEveryCall = std::uint64_t{1} << 63U;
-  last.call = last.call < kPastEveryCall ? last.call + kPastEveryCall : last.call + 1;
-  return last;
+std::vector<BackRequest> requests_on(const CheckpointFolder& disk) {
+  std::vector<BackRequest> requests;
+  for (const Stamp& checkpoint : disk.requested_checkpoints())
+    requests.push_back({checkpoint, description_on(disk, checkpoint)});
+  return requests;
 }
 
-void link_parts(const OpenFolder& files, const Name& from, const Name& to) {
-  files.make_folder(to);
-  for (const std::string& name : files.names_in(from)) {
-    if (!CheckpointFolder::ranks_among({name}).empty()) link_or_copy(files, from / name, to / name);
-  }
-  files.sync(to);
-  files.sync(to.parent_path());
-}
-
-void keep(const CheckpointDescription& description, const OpenFolder& files) {
-  const KeptCheckpoints kept(files, description.run);
-  const Stamp& stamp = description.checkpoint;
-  if (kept.lists(stamp)) return;
-  kept.begin(stamp);
-  link_parts(files, CheckpointFolder::folder_of(stamp), kept.partial_folder_of(stamp));
-  kept.complete(stamp, description);
-}
-
-}  // namespace
-
-CheckpointDescription checkpoint_on_disk(const CheckpointFolder& disk, std::string_view name) {
-  const Stamp stamp = CheckpointFolder::checkpoint_in(name).value();
+std::optional<CheckpointDescription> description_on(const CheckpointFolder& disk,
+                                                    const Stamp& checkpoint) {
   const KeptCheckpoints kept(disk.files(), disk.list().run);
-  if (const auto description = CheckpointDescription::read(disk.files(), kept.folder_of(stamp)))
-    return *description;
+  if (auto description = CheckpointDescription::read(disk.files(), kept.folder_of(checkpoint)))
+    return description;
   // The power may have failed before this disk listed it.
   for (const DiskRecord& record : disk.read_records()) {
-    if (record.checkpoint == stamp) return CheckpointDescription::of(record);
+    if (record.checkpoint == checkpoint) return CheckpointDescription::of(record);
   }
-  throw std::invalid_argument(fmt::format(
-      "--source: {} has no {}, and nothing was changed. If other disks have all its parts, give "
-      "this one the same command without --source",
-      disk.path().string(), name));
+  return std::nullopt;
 }
 
-void go_back_to(const CheckpointDescription& older, const CheckpointFolder& disk,
-                const AttemptId& writer) {
+void request_going_back(const Stamp& checkpoint, const CheckpointFolder& disk, std::uint64_t run,
+                        const AttemptId& command) {
   const OpenFolder& files = disk.files();
-  const Name folder = KeptCheckpoints(files, older.run).folder_of(older.checkpoint);
+  const KeptCheckpoints kept(files, run);
+  const Name folder = kept.folder_of(checkpoint);
   // Before any write, since one that lacks room removes the oldest that is not held.
   if (files.has(folder)) hold_checkpoint(files.path_of(folder));
-  const Listing found = disk.claim(older.run, writer);
-  const std::vector<DiskRecord> records = disk.read_records();
-  if (records.empty() || records.back().stamp != found.newest_record) {
-    throw std::runtime_error(disk.path().string() +
-                             " has no newest `confirmed-` file that can be read");
+  disk.claim(run, command);
+  if (const auto description = description_on(disk, checkpoint)) disk.keep(*description);
+  // Another disk may describe what is only partial here.
+  const Name parts = files.has(folder) ? folder : kept.partial_folder_of(checkpoint);
+  if (files.has(parts)) {
+    hold_checkpoint(files.path_of(parts));
+    with_room(files, run,
+              [&] { link_parts(files, parts, CheckpointFolder::folder_of(checkpoint)); });
   }
-  // The newest record may never have been confirmed, and then the one before counts.
-  for (const DiskRecord& record : records) {
-    if (record.checkpoint) keep(CheckpointDescription::of(record), files);
-  }
-  keep(older, files);
-  hold_checkpoint(files.path_of(folder));
-  link_parts(files, folder, CheckpointFolder::folder_of(older.checkpoint));
-  DiskRecord record = records.back();
-  record.stamp = stamp_after(record.stamp);
-  record.checkpoint = older.checkpoint;
-  record.ranks = older.ranks;
-  record.layout = older.layout;
-  record.names = older.names;
-  disk.write_record(record, found.disk, writer);
+  disk.write_request(run, command, checkpoint);
 }
 
 void begin_run_from(const OpenCheckpoint& source, const CheckpointFolder& disk,

@@ -1,22 +1,41 @@
-// What `gridcast create --from-checkpoint --source` does to a disk. Both end with an ordinary
-// record, so no attempt needs to know. If the power fails before that, the command can be repeated.
-// They may block, and throw std::runtime_error. tests/model/kept.pml has the first.
+// What `gridcast create --from-checkpoint --source` does to a disk. If the power fails meanwhile,
+// the command can be repeated. These may block, and throw std::runtime_error.
+//
+// A checkpoint's name only leaves a *request* on each disk, whether or not that has the checkpoint.
+// The founders of the next attempt decide for the whole run (disk_verdict.hpp), and write the
+// record.
+//
+// 1. A disk has its last request, until it gets a record. Each command claims the disk, so that
+//    record is a later attempt's.
+// 2. Requests *stand* if a disk with the run's newest record has one, or over half of its disks do.
+//    Otherwise the run has gone past them, and they are void.
+// 3. If they stand, an attempt begins only if all name one checkpoint, and over half of the disks
+//    have one.
+//
+// tests/model/going_back.pml has the invariants.
 #pragma once
 
 #include "storage/found_checkpoints.hpp"
 
 namespace gridcast::storage {
 
-// The run's checkpoint of that name, if this disk can describe it. Throws std::invalid_argument.
-CheckpointDescription checkpoint_on_disk(const CheckpointFolder& disk, std::string_view name);
+struct BackRequest {
+  Stamp checkpoint;
+  std::optional<CheckpointDescription> description = {};  // If this disk has one.
 
-// On one of the run's own disks, which it claims for `writer`. It keeps the checkpoints that the
-// records here name, holds the older one, and makes that the newest.
-//
-// Its record comes after all of the last attempt's, and before any of the next. So a disk that is
-// away until the run has gone on without it takes nothing back.
-void go_back_to(const CheckpointDescription& older, const CheckpointFolder& disk,
-                const AttemptId& writer);
+  bool operator==(const BackRequest&) const = default;
+  auto fields() { return std::tie(checkpoint, description); }
+};
+
+std::vector<BackRequest> requests_on(const CheckpointFolder& disk);
+// Of one of the run's checkpoints, if a kept folder or a record here has it.
+std::optional<CheckpointDescription> description_on(const CheckpointFolder& disk,
+                                                    const Stamp& checkpoint);
+
+// On one of the run's own disks, which it claims for `command`. What that has of the checkpoint is
+// held, and put where ranks read it.
+void request_going_back(const Stamp& checkpoint, const CheckpointFolder& disk, std::uint64_t run,
+                        const AttemptId& command);
 
 // On the only disk of a new run, which `writer` has claimed. All parts are checked and copied.
 void begin_run_from(const OpenCheckpoint& source, const CheckpointFolder& disk,

@@ -21,6 +21,12 @@ bool are_all_here(const std::set<FolderNames>& folders, const DiskSet& recorded)
 
 }  // namespace
 
+std::string text_of(const Stamp& stamp) {
+  return fmt::format("{}-{:016x}-{}", stamp.attempt.number, stamp.attempt.nonce, stamp.call);
+}
+
+std::string checkpoint_name(const Stamp& checkpoint) { return "checkpoint-" + text_of(checkpoint); }
+
 DiskName FolderNames::place_in(const DiskSet& set) const {
   if (std::ranges::binary_search(set, name)) return name;
   return std::ranges::binary_search(set, copy_of) ? copy_of : 0;

@@ -30,6 +30,9 @@ struct Stamp {
   auto fields() { return std::tie(attempt, call); }
 };
 
+std::string text_of(const Stamp& stamp);               // As in the names of files.
+std::string checkpoint_name(const Stamp& checkpoint);  // Its folder's, by which people know it.
+
 // A folder's random name. Ranks that see the same one share a disk.
 using DiskName = std::uint64_t;
 using DiskSet = std::vector<DiskName>;  // Ascending. One that is there twice has two votes.

@@ -204,6 +204,14 @@ StoredFile read_stored_file(const OpenFolder& folder, const OpenFolder::Name& na
           read_checked(in, envelope.body_size, envelope.body_checksum), *origin};
 }
 
+bool may_be_stored_file(const OpenFolder& folder, const OpenFolder::Name& name) {
+  const std::optional<struct stat> status = folder.status(name);
+  if (status && !S_ISREG(status->st_mode)) return false;
+  const os::Descriptor in = folder.open(name, O_RDONLY);
+  std::remove_const_t<decltype(kMagic)> magic{};
+  return !in || ::read(in.get(), magic.data(), magic.size()) < 0 || magic == kMagic;
+}
+
 OpenStoredFile::OpenStoredFile(const OpenFolder& folder, const OpenFolder::Name& name) try
     : in_(folder.open(name, O_RDONLY)) {
   const Envelope envelope = read_envelope(in_);

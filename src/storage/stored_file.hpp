@@ -42,6 +42,9 @@ void write_sealed_file(const OpenFolder& folder, const OpenFolder::Name& name,
 // Throws std::runtime_error, whose text follows the file's name: "is damaged".
 StoredFile read_stored_file(const OpenFolder& folder, const OpenFolder::Name& name);
 
+// False only if it is known to be something else. One that was cut short is still such a file.
+bool may_be_stored_file(const OpenFolder& folder, const OpenFolder::Name& name);
+
 // For one that is too long to be held in memory. What it throws of its own file is a plain
 // std::runtime_error, as above.
 class OpenStoredFile {

@@ -44,6 +44,9 @@ target_link_libraries(fork_fails PRIVATE ${CMAKE_DL_LIBS})
 add_library(sync_hangs MODULE libraries/sync_hangs.cpp)
 set_target_properties(sync_hangs PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
+add_library(shifted_clock MODULE libraries/shifted_clock.cpp)
+set_target_properties(shifted_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
 add_library(slow_writes MODULE libraries/slow_writes.cpp)
 set_target_properties(slow_writes PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 

@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "checkpoint/checkpoint_store.hpp"
-#include "storage/going_back.hpp"
+#include "storage/disk_verdict.hpp"
 #include "volatile_disks.hpp"
 
 namespace gridcast {
@@ -61,14 +61,48 @@ struct KeepingJob : DiskJob {
     });
   }
 
-  // As `gridcast create` does it.
-  void go_back(const std::string& name) const {
+  // As `gridcast create` and then the founders of an attempt do it.
+  void request(const std::string& name) const {
     for (const fs::path& path : disks()) {
       const storage::CheckpointFolder folder(path);
       const storage::Listing found = folder.list();
-      const storage::AttemptId writer{found.newest_claim.number + 1, found.run};
-      storage::go_back_to(storage::checkpoint_on_disk(folder, name), folder, writer);
+      storage::request_going_back(storage::CheckpointFolder::checkpoint_in(name).value(), folder,
+                                  found.run, {found.newest_claim.number + 1, found.run});
     }
+  }
+
+  void found_attempt() const {
+    std::vector<storage::SeenDisk> seen;
+    storage::AttemptId attempt;
+    for (const fs::path& path : disks()) {
+      const storage::CheckpointFolder folder(path);
+      seen.push_back({.owner = path,
+                      .listing = folder.examine(),
+                      .has_record = true,
+                      .parts = folder.list_parts(),
+                      .requests = storage::requests_on(folder)});
+      attempt = std::max(attempt, {seen.back().listing.newest_claim.number + 1, 5});
+    }
+    const storage::SeenDisk& teller = seen.at(storage::teller_among(seen, 0).value());
+    const storage::DiskRecord newest =
+        storage::CheckpointFolder(teller.owner).read_record(teller.listing.newest_record);
+    const storage::DiskVerdict verdict = judge_disks(seen, newest,
+                                                     {.named_run = newest.run,
+                                                      .ranks = newest.ranks,
+                                                      .layout = newest.layout,
+                                                      .heeds_requests = true});
+    EXPECT_TRUE(verdict.may_begin()) << verdict.why;
+    storage::DiskRecord next = verdict.gone_back.value_or(newest);
+    next.stamp = {attempt};
+    for (const fs::path& path : verdict.gone_back ? disks() : std::vector<fs::path>()) {
+      const storage::CheckpointFolder folder(path);
+      folder.write_record(next, folder.claim(next.run, attempt).disk);
+    }
+  }
+
+  void go_back(const std::string& name) const {
+    request(name);
+    found_attempt();
   }
 
   void begin_from(const fs::path& source) const {
@@ -121,8 +155,8 @@ void damage(const fs::path& file) {
 TEST(KeptCheckpoints, AreTheLastFewAndOutliveAnyOneDisk) {
   const KeepingJob job;
   job.save_each(1, 4);
-  EXPECT_THAT(marks_in({job.disk(0), job.disk(2)}), ElementsAre(4, 3));
-  EXPECT_THAT(marks_in({job.disk(1), job.disk(2)}), ElementsAre(4, 3));
+  EXPECT_THAT(marks_in({job.disk(0), job.disk(2)}), ElementsAre(4, 3, 2));
+  EXPECT_THAT(marks_in({job.disk(1), job.disk(2)}), ElementsAre(4, 3, 2));
   EXPECT_EQ(job.restored(), "mark 4");
 }
 
@@ -204,10 +238,10 @@ TEST(GoingBack, HoldsItsSourceUntilReleasedAndKeepsNewerOnesUntilAnotherIsKept) 
   EXPECT_EQ(job.restored(), "mark 1");
   EXPECT_THAT(marks_in(job.disks()), ElementsAre(1, 3, 2));
   job.save_each(4, 5);
-  EXPECT_THAT(marks_in(job.disks()), ElementsAre(5, 1));
+  EXPECT_THAT(marks_in(job.disks()), ElementsAre(5, 4, 1));
   EXPECT_TRUE(storage::release_checkpoint(with_mark(job.disks(), 1)));
   job.save_each(6, 6);
-  EXPECT_THAT(marks_in(job.disks()), ElementsAre(6));
+  EXPECT_THAT(marks_in(job.disks()), ElementsAre(6, 5));
 }
 
 TEST(GoingBack, OnAFullDiskMakesRoomWithAnyButItsSource) {
@@ -230,13 +264,14 @@ TEST(GoingBack, OnADiskThatWasAwayMeanwhileTakesNothingBack) {
   job.save_each(1, 2);
   const std::string name = with_mark(job.disks(), 1).name();
   for (const char* disk : {"1", "2"}) fs::rename(job.root / disk, job.root / disk += "-away");
-  job.go_back(name);
-  job.go_back(name);
+  job.request(name);
+  job.request(name);
   fs::rename(job.disk(0), job.root / "0-away");
   for (const char* disk : {"1", "2"}) fs::rename(job.root / disk += "-away", job.root / disk);
   job.save_each(3, 3);
   fs::remove_all(job.disk(0));
   fs::rename(job.root / "0-away", job.disk(0));
+  job.found_attempt();
   EXPECT_EQ(job.restored(), "mark 3");
 }
 
@@ -259,7 +294,7 @@ TEST(AnArchive, IsSpacedByAgeAcrossJobs) {
   EXPECT_THAT(marks_in({job.archive()}, Kind::archived), ElementsAre(1));
 }
 
-TEST(AnArchive, ThatIsAheadOfABackupThatWasPutBackIsReported) {
+TEST(AnArchive, ThatIsAheadOfABackupThatWasPutBackTakesTheRunsNextCheckpoints) {
   KeepingJob job;
   job.disk_of_row = {0, 0, 0};
   job.save_each(1, 1);
@@ -269,14 +304,24 @@ TEST(AnArchive, ThatIsAheadOfABackupThatWasPutBackIsReported) {
   job.save_each(3, 4);
   fs::remove_all(job.disk(0));
   fs::rename(job.root / "backup", job.disk(0));
-  std::atomic<int> warnings = 0;
-  job.settings.log_warning = [&](std::string_view line) {
-    EXPECT_THAT(std::string(line), HasSubstr("Give the run another archive"));
-    ++warnings;
-  };
-  job.save_each(5, 5);
-  EXPECT_GT(warnings, 0);
-  EXPECT_THAT(marks_in({job.archive()}, Kind::archived), ElementsAre(4, 3));
+  job.settings.log_warning = [](std::string_view line) { ADD_FAILURE() << line; };
+  job.save_each(5, 6);
+  EXPECT_THAT(marks_in({job.archive()}, Kind::archived), ElementsAre(6, 5));
+}
+
+TEST(AnArchive, TakesTheStateToWhichTheRunHasGoneBackAtOnce) {
+  for (const int source : {2, 3}) {  // It no longer has the first, and still has the second.
+    KeepingJob job;
+    job.settings.archive = job.archive();
+    job.save_each(1, 4);
+    job.go_back(with_mark(job.disks(), source).name());
+    job.settings.archive_interval = 1h;
+    job.save_each(5, 5);
+    EXPECT_THAT(marks_in({job.archive()}, Kind::archived), ElementsAre(source, 4));
+    job.settings.archive_interval = {};
+    job.save_each(6, 6);
+    EXPECT_THAT(marks_in({job.archive()}, Kind::archived), ElementsAre(6, 5));
+  }
 }
 
 TEST(AnArchive, ThatHangsAndThenFailsDelaysNoSaveAndIsReported) {
@@ -382,7 +427,7 @@ std::vector<std::string> losses_in_keeping(bool is_shared, const VolatileDisks::
     if (!is_shared) fs::remove_all(after.disk(turn++ % 4));  // There is no fourth.
     for (std::vector<int> marks :
          {marks_in(after.disks()), marks_in({after.archive()}, Kind::archived)}) {
-      marks.resize(2);  // A third may be half removed.
+      marks.resize(2);  // Another may be half removed.
       if (marks[0] < confirmed || marks[1] != marks[0] - 1)
         losses.push_back(testing::PrintToString(marks) + " after " + std::to_string(confirmed));
     }
@@ -418,12 +463,14 @@ TEST(PowerCuts, AtEveryStepOfGoingBackLeaveItToBeRepeatedAndLoseNothing) {
   job.save_each(3, 3);
   const std::string name = with_mark(job.disks(), 1).name();
   VolatileDisks disks(job);
-  job.go_back(name);
+  job.request(name);
   disks.note_confirmed(1);
+  job.found_attempt();
   EXPECT_GT(disks.cuts_made(), 60);
   for (const auto& [tree, has_returned] : disks.cuts()) {
     const KeepingJob after(tree);
-    if (has_returned == 0) after.go_back(name);
+    if (has_returned == 0) after.request(name);
+    after.found_attempt();
     EXPECT_EQ(after.restored(), "mark 1");
     EXPECT_THAT(marks_in(after.disks()), IsSupersetOf({1, 2, 3}));
     EXPECT_TRUE(with_mark(after.disks(), 1).is_held);

@@ -27,6 +27,9 @@ JobSpec with_paths_from_settings(JobSpec job) {
   if (job.state.empty()) job.state = config::given_text(job.settings, "state");
   if (job.cluster.key_file.empty())
     job.cluster.key_file = config::given_text(job.settings, "key-file");
+  // The ranks' script may go to another folder.
+  if (const std::string archive = config::given_text(job.settings, "archive"); !archive.empty())
+    job.settings["archive"] = std::filesystem::absolute(archive);
   return job;
 }
 

@@ -304,21 +304,27 @@ std::string AttemptGathering::try_to_found(Survey survey) {
     if (!std::exchange(has_told_of_back_off_, true)) launcher_.tell("waiting, because " + why);
     if (launcher_.now < backs_off_until_) return why;
   }
+  offer_attempt(survey, verdict, *view.record);
+  return "";
+}
 
+void AttemptGathering::offer_attempt(const Survey& survey, const LaunchVerdict& verdict,
+                                     const storage::DiskRecord& newest) {
   const std::vector<bool>& founders = survey.present;
   AttemptOffer offer{.run = survey.run,
                      .command = own_.command,
                      .identity = launcher_.own.identity,
                      .attempt = {survey.newest_claim.number + 1, launcher_.facts.nonce},
                      .lost_disks = named_.lost_disks,
+                     .goes_back = verdict.gone_back.has_value(),
+                     .checkpoint = verdict.gone_back.value_or(newest).checkpoint,
                      .seats = verdict.moves};
-  if (!verdict.change.steps.empty() || (!view.record->checkpoint && !offer.lost_disks))
-    offer.record = view.record;
+  if (!verdict.change.steps.empty() || offer.goes_back || (!newest.checkpoint && !offer.lost_disks))
+    offer.record = verdict.gone_back.value_or(newest);
   for (std::size_t at = 0; at < founders.size(); ++at)
     offer.founders.push_back(founders[at] ? launcher_.statuses()[at].life : 0);
   identity_.choose_build(offer);
   launcher_.gossip.enter_attempt(offer, launcher_.now);
-  return "";
 }
 
 // A live attempt settles a provisional finish. Otherwise it is written under the newest claim,
@@ -380,6 +386,20 @@ StartVerdict AttemptGathering::wait_because(const std::string& why) const {
   return {.why = why};
 }
 
+// On a shared folder, a machine that runs no `resume` may give one between the offer and the
+// claims.
+bool AttemptGathering::has_missed_a_request(const std::vector<bool>& claimed) const {
+  const std::vector<storage::SeenDisk> disks = disks_of(launcher_, claimed);
+  const auto differs = [&](const storage::SeenDisk& disk) {
+    return disk.reach == storage::Reach::here &&
+           std::ranges::any_of(disk.requests, [this](const storage::BackRequest& request) {
+             return request.checkpoint != launcher_.gossip.offer().value().checkpoint;
+           });
+  };
+  return std::ranges::any_of(disks, differs) &&
+         storage::requests_stand(disks, disk_.view().record.value());
+}
+
 // Returns whether this machine has done its share. The stamps' calls are 0 to 2, and ranks make
 // more calls than that before their first record.
 bool AttemptGathering::change_voters(const std::vector<bool>& claimed) {
@@ -393,6 +413,13 @@ bool AttemptGathering::change_voters(const std::vector<bool>& claimed) {
     change_ = judge_disks(disks_of(launcher_, founders), offer.record,
                           {offer.run, offer.record->ranks, offer.record->layout, offer.lost_disks})
                   .change;
+    if (offer.goes_back && change_->steps.empty()) {
+      std::set<storage::DiskName> writers;
+      for (std::size_t at = 0; at < founders.size(); ++at) {
+        if (founders[at]) writers.insert(launcher_.statuses()[at].named.disk.listing.disk);
+      }
+      change_ = {{writers.begin(), writers.end()}, {offer.record->disk_sets}};
+    }
   }
   if (!std::ranges::binary_search(change_->writers, own_.disk.listing.disk)) return true;
   own_.records_written = records_begun_;
@@ -445,6 +472,8 @@ StartVerdict AttemptGathering::claim() {
     return waiting;
   if (!own_.is_won && (described.command != own_.command || described.state() != RunState::open))
     return waiting;
+  if (!own_.is_won && has_missed_a_request(claimed))
+    return {Outcome::given_up, "the run has been asked to go back meanwhile"};
   own_.is_won = true;
   if (!change_voters(claimed)) return waiting;
   launcher_.record(offer.run, offer.attempt, RunState::open);
@@ -479,6 +508,11 @@ void AttemptGathering::note_start() const {
   launcher_.tell(!launcher_.is_founder() ? "this machine joins " + which
                  : absent.empty()        ? which + " begins"
                                          : which + " begins without " + first_few(absent));
+  if (offer.goes_back && launcher_.is_founder()) {
+    launcher_.tell("it goes back to " + storage::checkpoint_name(offer.checkpoint.value()));
+  }
+  if (const std::string news = own_.disk.void_requests(offer.checkpoint); !news.empty())
+    launcher_.tell(news);
 }
 
 }  // namespace gridcast::launch

@@ -16,7 +16,8 @@
 //    record of the run among them is still open and has this command. A launcher that
 //    they show to be paused leaves instead (run_pause.hpp).
 // 5. If the run has moved, or has no checkpoint yet, the founders wait for all their claims, and
-//    make their disks its voters (storage/voter_change.hpp).
+//    make their disks its voters (storage/voter_change.hpp). If it is to go back, they likewise
+//    record the older checkpoint (storage/going_back.hpp).
 // 6. Each writes the run's record again as this attempt's, and starts its ranks.
 //
 // A launcher that gives an attempt up ends, and `gridcast resume` makes another.
@@ -74,7 +75,10 @@ class AttemptGathering {
   std::string lack_of_input(const Survey& survey) const;
   void leave_out_spoilers(Survey& survey) const;
   std::string try_to_found(Survey survey);
+  void offer_attempt(const Survey& survey, const LaunchVerdict& verdict,
+                     const storage::DiskRecord& newest);
   void note_start() const;
+  bool has_missed_a_request(const std::vector<bool>& claimed) const;
   bool change_voters(const std::vector<bool>& claimed);
   StartVerdict wait_because(const std::string& why) const;  // But no longer than --patience.
   Duration elapsed() const { return kTick * ticks_; }

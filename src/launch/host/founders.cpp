@@ -88,13 +88,14 @@ LaunchVerdict judge_launch(const LauncherView& launcher, std::span<const storage
   const JobSpec& job = launcher.job;
   storage::DiskTerms disk_terms =
       terms_of(newest, job.named != nullptr, job.named && job.named->lost_disks);
+  disk_terms.heeds_requests = job.named != nullptr;
   disk_terms.can_hold_all_ranks = [&](const std::vector<bool>& machines) {
     return lack_of_nodes(machines, job, launcher.layout).empty();
   };
   const storage::DiskVerdict verdict = judge_disks(disks, newest, disk_terms);
   const SeatingTerms terms{job.ranks(), job.map.live_nodes(), launcher.layout.machine_of_node,
                            rank_0_has_input, machines_with_input(launcher)};
-  return {verdict, seat_ranks(verdict, disks, newest, terms)};
+  return {verdict, seat_ranks(verdict, disks, verdict.gone_back.value_or(newest), terms)};
 }
 
 std::string lack_of_majority(const HeldPlace& launcher, const std::vector<bool>& machines,

@@ -29,6 +29,7 @@ struct DiskReport {
   bool is_watched = false;      // It shows all that was written there since this process had ranks.
   bool is_provisional = false;  // It has a finish, of which it does not know that most disks do.
   storage::PausedLives paused;
+  std::vector<storage::BackRequest> requests;
 
   storage::SeenDisk seen(std::string owner) const {
     return {.owner = std::move(owner),
@@ -37,7 +38,19 @@ struct DiskReport {
             .has_record = has_record,
             .parts = parts,
             .has_begun = machines != 0,
-            .is_watched = is_watched};
+            .is_watched = is_watched,
+            .requests = requests};
+  }
+  // What to say of its requests to go back, once an attempt has begun that did not follow them.
+  std::string void_requests(std::optional<storage::Stamp> followed = {}) const {
+    std::string names;
+    for (const storage::BackRequest& request : requests) {
+      if (request.checkpoint != followed)
+        names += ' ' + storage::checkpoint_name(request.checkpoint);
+    }
+    if (names.empty()) return "";
+    return "this disk's request to go back to" + names +
+           " is void: the run has gone on without this disk, and only the others' requests count";
   }
   storage::RunState state() const {
     return command == 0 ? storage::RunState::open
@@ -46,7 +59,7 @@ struct DiskReport {
   bool operator==(const DiskReport&) const = default;
   auto fields() {
     return std::tie(is_read, listing, input, has_record, last_fruitful, command, machines,
-                    is_writable, brief, parts, is_watched, is_provisional, paused);
+                    is_writable, brief, parts, is_watched, is_provisional, paused, requests);
   }
 };
 
@@ -219,8 +232,11 @@ struct AttemptOffer {
   storage::AttemptId attempt;           // Its nonce is the launchers' RunId.
   std::vector<std::uint64_t> founders;  // By machine, a launcher's life. 0: it begins without.
   bool lost_disks = false;
-  // The newest, if the founders are to write it again: after a move, or if it has no checkpoint.
+  // The newest, if the founders are to write it again: after a move, if it has no checkpoint, or
+  // with an older one.
   std::optional<storage::DiskRecord> record;
+  bool goes_back = false;
+  std::optional<storage::Stamp> checkpoint;  // With which it begins.
   Holders::Moves seats;
   // Only these two change.
   bool admits = false;  // Launchers that are no founders.
@@ -228,8 +244,8 @@ struct AttemptOffer {
 
   bool operator==(const AttemptOffer&) const = default;
   auto fields() {
-    return std::tie(run, command, identity, attempt, founders, lost_disks, record, seats, admits,
-                    state);
+    return std::tie(run, command, identity, attempt, founders, lost_disks, record, goes_back,
+                    checkpoint, seats, admits, state);
   }
 };
 

@@ -118,8 +118,11 @@ std::optional<Parting> PlaceKeeper::seek_place(bool has_had_stop_signal) {
   if (!has_launchers) return wait_in_vain();
   waiting_.idle_looks = 0;
   if (!waiting_.vacancy.last && waiting_.vacancy.looks > kLooksIfAllAreHeard &&
-      std::exchange(waiting_.announced, own_.run) != own_.run)
+      std::exchange(waiting_.announced, own_.run) != own_.run) {
     actions_.say("this machine stands by for " + describe_run());
+    if (const std::string news = own_.disk.report.void_requests(); !news.empty())
+      actions_.say(news);
+  }
   return std::nullopt;
 }
 

@@ -243,7 +243,17 @@ std::vector<HostNumber> Places::seats_among(const std::vector<HostNumber>& waiti
   const std::optional<HostNumber> teller = teller_among(seen, run);
   if (!teller) return {};
   const storage::DiskRecord& newest = hosts_[*teller].standing.disk.report.brief;
-  return judge_disks(seen, newest, {run, newest.ranks, newest.layout}).seats;
+  storage::DiskTerms terms{run, newest.ranks, newest.layout};
+  std::vector<HostNumber> seats = judge_disks(seen, newest, terms).seats;
+  terms.heeds_requests = true;
+  storage::DiskVerdict back = judge_disks(seen, newest, terms);
+  // Hosts that were replaced may have the parts of an older one, but the run needs most of its
+  // voters too. If there is no room for both, the founders say what they lack.
+  if (!back.gone_back) return seats;
+  back.seats.resize(back.needed);
+  const std::size_t replaced = std::ranges::count_if(
+      back.seats, [&](HostNumber host) { return seen[host].listing.newest_record < newest.stamp; });
+  return 2 * replaced < nodes_.size() ? back.seats : seats;
 }
 
 // Those with the newest disks get one, and each that can gets the one that --hosts gives it.

@@ -99,6 +99,7 @@ void read_into(DiskView& view, const CheckpointFolder& folder, const NamedRun* n
   if (lists_parts) report.parts = folder.list_parts();
   if (named != nullptr) report.input = InputMark::read(folder.files());
   if (named != nullptr) report.paused = folder.read_pause();
+  if (named != nullptr) report.requests = storage::requests_on(folder);
   report.is_read = true;
   const auto try_to = [&](std::string_view kind, const storage::Stamp& stamp, auto read) {
     try {

@@ -11,7 +11,7 @@ from network.sites_test import Site
 from troubled_run import TroubledRun
 
 
-class OlderCheckpoints(NamedRunTest):
+class OlderCheckpointsTest(NamedRunTest):
     def disks(self) -> list[object]:
         return sorted({self.disk(machine) for machine in range(self.machines)})
 
@@ -32,6 +32,13 @@ class OlderCheckpoints(NamedRunTest):
         self.assertIn(f"] restored {step}\n", self.running[0].output())
         self.assert_goes_on()
 
+    def go_back(self, name: str, *machines: int) -> str:
+        """On these, or else on all."""
+        words = "--from-checkpoint", "--source", name
+        return "".join(self.assertEnds(self.command("create", at, *words)) for at in machines or range(self.machines))
+
+
+class OlderCheckpoints(OlderCheckpointsTest):
     def check_going_back(self, shared: bool) -> None:
         self.under_way(3, shared=shared)
         self.assertRegex(self.ask("status", "state-1"), r"On disk +saved \d+ s ago\n")
@@ -39,8 +46,7 @@ class OlderCheckpoints(NamedRunTest):
         self.pause()
         [(first, step)], [(last, last_step)] = self.listed("kept"), self.listed("newest")
         self.assertLess(step, last_step)
-        for machine in range(3):
-            self.assertEnds(self.command("create", machine, "--from-checkpoint", "--source", first))
+        self.go_back(first)
         self.assert_resumes_from(step)
         self.pause()
         self.assertEqual(self.listed("kept"), [(last, last_step), (first, step)])
@@ -55,18 +61,15 @@ class OlderCheckpoints(NamedRunTest):
     def test_the_run_goes_back_in_a_shared_folder(self) -> None:
         self.check_going_back(shared=True)
 
-    def test_a_disk_that_lacks_the_source_says_how_its_stopped_run_is_reopened(self) -> None:
+    def test_a_disk_that_lacks_the_source_says_so_and_is_reopened_too(self) -> None:
         self.under_way(3)
         [(first, step)] = self.listed("kept")
         self.ask("stop", "state-0")
         self.assert_all_end(STOPPED)
         [kept] = self.disk(1).glob("kept-*")
         shutil.rmtree(kept)
-        words = "--from-checkpoint", "--source", first
-        self.assertIn("without --source", self.assertEnds(self.command("create", 1, *words), 2))
-        self.assertEnds(self.command("create", 1, "--from-checkpoint"))
-        for machine in 0, 2:
-            self.assertEnds(self.command("create", machine, *words))
+        self.assertIn("this disk lacks", self.go_back(first, 1))
+        self.assertNotIn("this disk lacks", self.go_back(first, 0, 2))
         self.all.clear()
         self.resume([1])
         self.assert_says(1, "waiting, because")
@@ -120,6 +123,17 @@ class OlderCheckpoints(NamedRunTest):
 
 
 class ASmallDisk(TroubledRun, Site):
+    def test_that_is_full_fails_a_request_to_go_back_with_another_code_than_bad_input(self) -> None:
+        self.plan(1, "--keep", 0, columns=2)
+        mounts = self.enclosure("-m", "mkdir disk-0 && mount -t tmpfs -o size=1m none disk-0")
+        self.entries[0] = ["nsenter", "-t", mounts.pid, "-m", "-w"]
+        self.under_way()
+        self.cut_power()
+        name = self.must_end(self.on(0, "checkpoints", "disk-0")).partition(":")[0]
+        self.spawn(*self.entries[0], "cp", "/dev/zero", "disk-0/filler").exit_code()
+        command = self.start(0, "--from-checkpoint", "--source", name, verb="create")
+        self.assertIn("No space", self.assertEnds(command, 1))
+
     def test_with_room_for_two_checkpoints_refuses_no_save_and_keeps_its_machine(self) -> None:
         self.plan(3, "--keep", 5, "--keep-interval", "0s", columns=2)
         self.steer("bytes", 1 << 20)  # So a checkpoint takes 4 MiB of each disk.
