@@ -9,16 +9,17 @@
 // and as many receives, all as requests. -DCASE is a sum of what else happens. It checks that:
 //
 // 1. A receive takes a message once, whole, and only if it fits. It takes the sender's first that it
-//    could match, and no earlier receive could have.
+//    could match, and no earlier receive could have. One that lacks memory for it leaves it.
 // 2. A receiver holds no bytes but those of short messages within their sender's credit.
-// 3. No message crosses a change of members, and no buffer is touched after its outcome.
-// 4. A save is refused if, and only if, a message crosses it.
+// 3. No message crosses a change of members, and no buffer is touched after its outcome. The program
+//    takes an outcome at any later time. No call succeeds in a life whose end its node has told of.
+// 4. A save is refused if, and only if, a message crosses it. So is finish(), which counts alike.
 // 5. `mismatch` is given only where no message can come.
 // 6. No message shares a link with a plan that borrows it.
 // 7. When nothing more can happen, nothing waits that could have ended. That holds for all but a late
 //    rank's own messages, and whichever ranks have called a collective.
 
-#define order 1     // Tags, wildcards and limits on size.
+#define order 1     // Tags, wildcards and limits on size and memory.
 #define losses 2    // Two lost packets or new maps.
 #define late 4      // Rank 2 stops for good.
 #define changes 8   // A change of members or a restore, which may replace rank 0.
@@ -40,6 +41,7 @@ mtype = {
   only_the_first_offer_is_sent,              // order 2
   too_long_a_message_is_written,             // order 1
   too_long_a_message_leaves_its_send_open,   // order 1
+  receive_without_memory_drops_the_message,  // order 1
   short_message_needs_no_credit,             // late 2
   body_moves_before_the_match,               // late 1
   stream_waits_for_a_late_rank,              // late 2
@@ -49,6 +51,9 @@ mtype = {
   later_life_is_dropped,                     // changes 1
   rank_goes_on_before_the_outcome,           // changes 1
   change_leaves_receives_open,               // changes 1
+  outcome_outlives_its_life,                 // changes 1
+  send_begins_before_the_notices,            // changes 1
+  outcome_is_given_before_the_notices,       // changes 1
   body_outlives_its_receive,                 // changes 1
   dropped_message_keeps_its_credit,          // changes 1
   newcomer_inherits_the_stream,              // changes 2
@@ -110,10 +115,14 @@ typedef Message {
   bool is_gone;      // Matched or dropped.
   byte body;
   bool is_of_dead;   // Its credit goes back to nobody.
-  byte true_life;    // Only the checks read these two.
-  bool came_before_save
+  byte true_life;    // Only the checks read these three.
+  bool came_before_save, was_matched
 };
-typedef Receive { byte by, from, tag, state, takes; bool is_small };
+typedef Receive {
+  byte by, from, tag, state, takes;
+  bool is_small, lacks_memory;
+  bool is_untold     // It is over and has its message, but the program has not asked.
+};
 
 Message sent[MESSAGES];  // Both are in the order in which they began.
 Receive posted[MESSAGES];
@@ -126,6 +135,7 @@ byte written, taken, ahead;  // The last is a set of positions.
 
 byte life;                    // Of the communicator, on the nodes.
 byte heard[RANKS], had[RANKS];  // The life of which a rank has heard, and whose outcome it has had.
+bool has_notice[RANKS];         // Of the change. It waits until the rank is next in the library.
 short balance[RANKS];         // Sent less received.
 bool has_saved[RANKS], heard_later_save[RANKS], refuses_save, is_save_over;
 short balance_at_save;
@@ -176,8 +186,24 @@ inline count_as_received(message) {
 
 inline end_receive(receive, message) {
   posted[receive].state = OVER;
-  sent[message].came_before_save = !has_saved[sent[message].to];
-  if :: !planted(match_counts_as_received) -> count_as_received(message) :: else fi
+  posted[receive].is_untold = IN(changes | saves)  // Nothing else depends on when it is told.
+}
+
+inline tell_program(receive) {
+  m = posted[receive].takes;
+  assert(sent[m].true_life == heard[sent[m].to] && !has_notice[sent[m].to]);
+  posted[receive].is_untold = false;
+  sent[m].came_before_save = !has_saved[sent[m].to];
+  if :: !planted(match_counts_as_received) -> count_as_received(m) :: else fi
+}
+
+#define HAS_NO_MEMORY(q, m) (posted[q].lacks_memory && sent[m].is_offer)
+inline refuse_for_memory(receive, message) {
+  posted[receive].state = OVER;
+  if
+  :: planted(receive_without_memory_drops_the_message) -> let_go(message); sent[message].is_open = false
+  :: else
+  fi
 }
 
 inline match(receive, message) {
@@ -188,7 +214,7 @@ inline match(receive, message) {
     assert(!(i < receive && posted[i].state == OPEN && FITS(i, message)))
   }
   let_go(message);
-  posted[receive].takes = message;
+  posted[receive].takes = message; sent[message].was_matched = true;
   if :: planted(match_counts_as_received) -> count_as_received(message) :: else fi;
   if
   :: sent[message].is_long && posted[receive].is_small && !planted(too_long_a_message_is_written) ->
@@ -213,7 +239,8 @@ inline read_ring(rank) {
   each(q) {
     if
     :: posted[q].state == OPEN && FITS(q, m) && IS_OF_LIFE(m, rank) &&
-       (best == NONE || planted(message_takes_the_latest_receive)) -> best = q
+       (best == NONE || planted(message_takes_the_latest_receive)) ->
+       if :: HAS_NO_MEMORY(q, m) -> refuse_for_memory(q, m) :: else -> best = q fi
     :: else
     fi
   }
@@ -223,7 +250,7 @@ inline read_ring(rank) {
      if
      :: !IS_OF_LIFE(m, rank) && (sent[m].life < heard[rank] || planted(later_life_is_dropped)) ->
         assert(sent[m].true_life < life); drop(m)
-     :: else -> sent[m].is_kept = true
+     :: else -> sent[m].is_kept = !sent[m].is_gone
      fi
   fi
 }
@@ -243,7 +270,10 @@ inline post_receive() {
     :: else
     fi
   }
-  if :: best != NONE -> match(q, best) :: else fi
+  if
+  :: best != NONE -> if :: HAS_NO_MEMORY(q, best) -> refuse_for_memory(q, best) :: else -> match(q, best) fi
+  :: else
+  fi
 }
 
 inline arrive(message) {
@@ -266,6 +296,7 @@ inline post_envelope(message) {
 // A short message within its credit goes whole, and its send is over. Of any other, only an offer goes.
 inline post_send() {
   m = sends; sends++;
+  assert(!has_notice[sent[m].from]);
   p = PAIR(sent[m].from, sent[m].to);
   sent[m].life = heard[sent[m].from]; sent[m].true_life = had[sent[m].from];
   sent[m].follows_save = has_saved[sent[m].from];
@@ -351,6 +382,10 @@ end:
               assert(posted[self].state == MATCHED && !(sent[m].is_long && posted[self].is_small));
               sent[m].body = 0; sent[m].is_open = false; end_receive(self, m) }
 
+  :: d_step { posted[self].is_untold && MAY_CALL(posted[self].by) &&
+              (!has_notice[posted[self].by] || planted(outcome_is_given_before_the_notices)) ->
+              tell_program(self); skip }
+
   // A receive that waits asks to hear of rank 0's leaving, once in a life.
   :: d_step { IN(leaves) && posted[self].state == OPEN && MATCHES(posted[self].by) &&
               !has(asked_in[posted[self].by], heard[posted[self].by]) ->
@@ -368,8 +403,9 @@ end:
 }
 
 inline hear_of_change(rank) {
-  heard[rank] = life;
+  heard[rank] = life; has_notice[rank] = false;
   each(m) {
+    posted[m].is_untold = posted[m].is_untold && (posted[m].by != rank || planted(outcome_outlives_its_life));
     sent[m].is_open = sent[m].is_open && sent[m].from != rank;
     if :: sent[m].is_kept && sent[m].to == rank && !IS_OF_LIFE(m, rank) -> drop(m) :: else fi;
     if
@@ -393,7 +429,8 @@ proctype program(byte self) {
 end:
   do
   :: atomic {
-       MAY_POST(self) && self != 1 && sends < MESSAGES && (self == 0 || !IN(losses | late));
+       MAY_POST(self) && self != 1 && sends < MESSAGES && (self == 0 || !IN(losses | late)) &&
+       (!has_notice[self] || planted(send_begins_before_the_notices));
        sent[sends].from = self; sent[sends].to = 1;
        if :: self == 0 && IN(late | leaves) -> sent[sends].to = 2 :: skip fi;
        if :: IN(order) && sends > 0 -> sent[sends].tag = 1 :: skip fi;
@@ -411,12 +448,14 @@ end:
        :: posted[receives].tag = ANY
        :: IN(order) -> posted[receives].tag = 1
        :: IN(order) && receives == 0 -> posted[receives].tag = ANY; posted[receives].is_small = true
+       :: IN(order) && receives == 0 -> posted[receives].tag = ANY; posted[receives].lacks_memory = true
        fi;
        d_step { post_receive(); skip }
      }
   :: d_step { MATCHES(self) && read[self] < arrivals[self] -> read_ring(self); skip }
 
-  :: d_step { IS_AWAKE(self) && heard[self] < life -> hear_of_change(self); skip }
+  :: d_step { IS_AWAKE(self) && heard[self] < life && !has_notice[self] -> has_notice[self] = true }
+  :: d_step { IS_AWAKE(self) && has_notice[self] -> hear_of_change(self); skip }
   :: d_step { MAY_CALL(self) && had[self] < heard[self] -> have_outcome(self) }
   // As a request, so the rank goes on.
   :: d_step { IN(saves) && MAY_CALL(self) && had[self] == life && !has_saved[self] ->
@@ -523,7 +562,8 @@ init {
       fi
     }
     each(m) {
-      assert(!sent[m].is_open || IS_DUE(m) && !has_left[sent[m].to] || sent[m].to == 2 && is_late)
+      assert(!sent[m].is_open || IS_DUE(m) && !has_left[sent[m].to] || sent[m].to == 2 && is_late);
+      assert(!sent[m].is_gone || sent[m].was_matched || sent[m].true_life < life)
     }
     skip
   }
