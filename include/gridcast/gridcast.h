@@ -287,8 +287,9 @@ enum {
   /* The program's word that all that the operation refers to stays unchanged until the outcome,
    * however the program ends. Otherwise other ranks may get wrong results. */
   GRIDCAST_BORROWS = 2,
-  GRIDCAST_WAITS_FOR_MATCH = 4, /* These two are for a gridcast_message. */
-  GRIDCAST_ONLY_PROBES = 8
+  GRIDCAST_WAITS_FOR_MATCH = 4, /* These three are for a gridcast_message. */
+  GRIDCAST_ONLY_PROBES = 8,
+  GRIDCAST_KEEPS_ROOM = 16 /* No failure zeroes the buffer of this receive. */
 };
 /* gridcast_start() with those flags. Unless `context_bytes` is 0, the operation is given a copy of
  * so many bytes of `context`, which is made now. What they point to is not copied. */
@@ -357,7 +358,7 @@ typedef struct gridcast_message {
   void* data;
   size_t bytes;
   int peer;
-  unsigned flags; /* GRIDCAST_ZERO_COPY, and GRIDCAST_WAITS_FOR_MATCH or GRIDCAST_ONLY_PROBES. */
+  unsigned flags; /* GRIDCAST_ZERO_COPY, and those that are for a gridcast_message. */
   uint64_t tag;
   uint64_t ignored; /* The bits of the tag that a receive does not compare. */
   uint64_t note;
@@ -393,6 +394,9 @@ GRIDCAST_NODISCARD gridcast_status gridcast_begin_body(gridcast_comm* comm, void
 int gridcast_leave_failure_to_batch(void);
 void* gridcast_unwind_bodies(int parallel_level);
 GRIDCAST_NODISCARD gridcast_status gridcast_end_body(void);
+/* For the Fortran module too. If a change of members, a new era or an eviction has overtaken the
+ * request, this frees it. Returns whether it has. */
+int gridcast_drop_if_overtaken(gridcast_request** request);
 
 /* One named buffer of a rank's state. */
 typedef struct gridcast_state_part {

@@ -107,7 +107,9 @@ class [[nodiscard]] GRIDCAST_API Request {
 
  private:
   friend struct client::Access;
+  friend struct client::FortranAccess;
   Request();
+  bool is_of_ended_life();
   std::shared_ptr<client::PendingCall> pending_;
 };
 
@@ -216,6 +218,7 @@ struct ReceiveCall {
   bool only_probes = false;  // It ignores `room`, and leaves the message for a later receive.
   bool zero_copy = false;    // These two are as in a Call.
   std::string refusal = {};
+  bool keeps_room = false;  // No failure zeroes `room`. It takes a copy, unless that is declined.
 };
 
 template <class T>

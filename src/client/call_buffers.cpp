@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 #include "base/exact_sum.hpp"
 #include "engine/roles.hpp"
@@ -45,6 +46,11 @@ bool zeroing_would_change(std::span<const std::byte> input, std::span<std::byte>
   if (overlap(input, output).size() == output.size()) return false;
   return output.front() != std::byte{} ||
          std::memcmp(output.data(), output.data() + 1, output.size() - 1) != 0;
+}
+
+bool is_allocated(std::span<const std::byte> bytes, const LibraryBuffer* owner) {
+  return bytes.empty() || (owner != nullptr && owner->holds(bytes) &&
+                           dynamic_cast<const ResultView*>(owner) == nullptr);
 }
 
 CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output)
@@ -143,6 +149,19 @@ CallBuffers CallBuffers::filled_lazily(std::span<std::byte> input, std::span<std
   buffers.needs_settling_ = false;
   buffers.copy_is_lazy_ = true;
   return buffers;
+}
+
+void CallBuffers::settle_result(bool success, std::span<const Rank> absent, int ranks) {
+  std::vector<ResultView::Gap> gaps;
+  if (!absent.empty() && !result_->is_shown()) {
+    if (counts_.empty()) counts_.assign(ranks, 1);
+    std::vector<std::size_t> ends(counts_.size());
+    std::partial_sum(counts_.begin(), counts_.end(), ends.begin());
+    const std::size_t unit = result_->bytes().size() / ends.back();
+    for (const Rank rank : absent)
+      gaps.push_back({(ends[rank] - counts_[rank]) * unit, counts_[rank] * unit});
+  }
+  result_->settle(success, gaps);
 }
 
 ScratchBuffer CallBuffers::settle(bool success, Endpoint& endpoint) {

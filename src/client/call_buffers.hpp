@@ -12,6 +12,9 @@ std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::by
 // Whether a failure's zeroing might change the output. It spares the bytes that are also input.
 bool zeroing_would_change(std::span<const std::byte> input, std::span<std::byte> output);
 
+// Whether they lie in what allocate() gave, if they are any. `owner` is the buffer under them.
+bool is_allocated(std::span<const std::byte> bytes, const LibraryBuffer* owner);
+
 // Of two buffers that overlap, the smaller gets a stand-in.
 class CallBuffers {
  public:
@@ -44,7 +47,11 @@ class CallBuffers {
                                    engine::InputCopy::Fill fill);
 
   // For buffers that were made with no output.
-  void name_result(std::shared_ptr<ResultView> result) { result_ = std::move(result); }
+  // `counts` are those of an uneven allgather.
+  void name_result(std::shared_ptr<ResultView> result, std::span<const std::size_t> counts = {}) {
+    result_ = std::move(result);
+    if (result_) counts_.assign(counts.begin(), counts.end());
+  }
   // Of the input and the output, where they are the library's.
   using Owners = decltype(Loan::owners);
   void keep(Owners owners) { owners_ = std::move(owners); }
@@ -66,9 +73,8 @@ class CallBuffers {
   // Leaves the caller's buffers as the outcome promises, and gives back the stand-in's memory.
   ScratchBuffer settle(bool success, Endpoint& endpoint);
   // As soon as there is an outcome, whether or not the program ever asks for it.
-  void settle_result(bool success) {
-    if (result_) result_->settle(success);
-  }
+  // Of the `ranks`, the `absent` have blocks in it that the call has not written.
+  void settle_result(bool success, std::span<const Rank> absent, int ranks);
 
  private:
   std::span<const std::byte> input_;
@@ -77,6 +83,7 @@ class CallBuffers {
   std::span<const std::byte> node_input_;
   std::span<std::byte> node_output_;
   std::shared_ptr<ResultView> result_;
+  std::vector<std::size_t> counts_;
   Owners owners_;
   ScratchBuffer scratch_;
   std::unique_ptr<engine::InputCopy> copy_;

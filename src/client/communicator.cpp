@@ -51,13 +51,9 @@ CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, Cal
   client::Session& session = *pending.session;
   CallBuffers::Owners owners{session.library_buffer_under(call.input),
                              session.library_buffer_under(call.output)};
-  const auto is_allocated = [](std::span<const std::byte> bytes, client::LibraryBuffer* owner) {
-    return bytes.empty() || (owner != nullptr && owner->holds(bytes) &&
-                             dynamic_cast<client::ResultView*>(owner) == nullptr);
-  };
   const bool are_allocated = (owners[0] || owners[1]) &&
-                             is_allocated(call.input, owners[0].get()) &&
-                             is_allocated(call.output, owners[1].get());
+                             client::is_allocated(call.input, owners[0].get()) &&
+                             client::is_allocated(call.output, owners[1].get());
   if (are_allocated && pending.style == CallStyle::copying_request)
     pending.style = caller == Caller::waits ? CallStyle::blocking : CallStyle::zero_copy_request;
   CallBuffers buffers =
@@ -91,7 +87,7 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool may_be
     check_ownership(call, caller, *handle.session);
     std::shared_ptr<client::ResultView> result = client::take_named_result(call, checked, handle);
     pending.buffers = buffers_for(checked, may_be_packed, caller, pending);
-    pending.buffers.name_result(std::move(result));
+    pending.buffers.name_result(std::move(result), call.counts);
     pending.combine = call.combine.function();
     checked.issue.input = address_of(pending.buffers.node_input().data());
     checked.issue.input_copy = pending.buffers.unfinished_copy();

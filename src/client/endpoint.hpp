@@ -80,6 +80,10 @@ class Endpoint {
   // How many notices have come in all, with every outcome after which the node has touched a later
   // call's buffers. Nothing if only the node itself can tell.
   virtual std::optional<std::uint64_t> count_notices() { return std::nullopt; }
+  // Likewise, of those that receive() has given or would give at once.
+  virtual std::uint64_t count_arrived_notices() const { return 0; }
+  // Adds a RingsHaveNews to those, for another thread that is in receive().
+  virtual void wake_receiver() {}
   // The rank ends well, whether or not its node is still there to hear of it. An outsider has been
   // told `evicted` or `isolated`, and has not rejoined.
   virtual void note_leaving(bool /*is_outsider*/) {}

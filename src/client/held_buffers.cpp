@@ -35,16 +35,29 @@ void HeldBuffers::settle(PendingCall& pending) {
   if (used.size > spare_.size) spare_ = std::move(used);
 }
 
-const PendingCall* HeldBuffers::request_that_writes(std::span<const std::byte> bytes) const {
-  const auto beyond = held_outputs_.lower_bound(std::to_address(bytes.end()));
-  if (bytes.empty() || beyond == held_outputs_.begin()) return nullptr;
-  const PendingCall* const last = std::prev(beyond)->second;
-  const std::byte* const end = std::to_address(last->buffers.output().end());
-  return std::less()(bytes.data(), end) ? last : nullptr;
+// Without its output, it is no success.
+void HeldBuffers::give_way(PendingCall& request) {
+  release(request);
+  if (request.report.error != Error::none) return;
+  request.report.error = Error::restore_needed;
+  request.report.news = news_;
+  request.outcome = std::make_shared<OutcomeData>(request.report);
+}
+
+const PendingCall* HeldBuffers::request_that_writes(std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const auto beyond = held_outputs_.lower_bound(std::to_address(bytes.end()));
+    if (beyond == held_outputs_.begin()) break;
+    PendingCall& last = *std::prev(beyond)->second;
+    if (!std::less()(bytes.data(), std::to_address(last.buffers.output().end()))) break;
+    if (!last.outcome || !is_of_ended_era(last)) return &last;
+    give_way(last);
+  }
+  return nullptr;
 }
 
 // What such a call would read depends on timing, and on whether the request then fails.
-void HeldBuffers::refuse_if_held(PendingCall& pending, engine::CollectiveArgs& call) const {
+void HeldBuffers::refuse_if_held(PendingCall& pending, engine::CollectiveArgs& call) {
   const PendingCall* holder = request_that_writes(pending.buffers.input());
   if (holder == nullptr) holder = request_that_writes(pending.buffers.output());
   if (holder == nullptr) return;
@@ -54,7 +67,7 @@ void HeldBuffers::refuse_if_held(PendingCall& pending, engine::CollectiveArgs& c
   call.deadline = deadline;
 }
 
-void HeldBuffers::require_unheld(std::span<const std::byte> bytes) const {
+void HeldBuffers::require_unheld(std::span<const std::byte> bytes) {
   if (const PendingCall* const holder = request_that_writes(bytes)) throw overlap_with(*holder);
 }
 
@@ -83,8 +96,15 @@ void HeldBuffers::release(PendingCall& pending) {
 }
 
 bool HeldBuffers::has_output_to_write() const {
-  return std::ranges::any_of(held_outputs_,
-                             [](const auto& held) { return held.second->has_output_to_write(); });
+  return std::ranges::any_of(held_outputs_, [this](const auto& held) {
+    return held.second->has_output_to_write() && !is_of_ended_era(*held.second);
+  });
+}
+
+bool HeldBuffers::awaits_outcome_of_ended_era() const {
+  return std::ranges::any_of(held_outputs_, [this](const auto& held) {
+    return !held.second->outcome && is_of_ended_era(*held.second);
+  });
 }
 
 ScratchBuffer HeldBuffers::take_spare(std::size_t largest) {

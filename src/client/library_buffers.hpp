@@ -12,6 +12,9 @@
 // 2. A failure may reach one rank while another has yet to call, and still reads the last result.
 //    So nobody zeroes the memory. The rank hides it behind zeros, until a call of its own succeeds.
 //    Whatever a node then writes, even one that was stopped and given up, that rank does not see.
+// 3. So a node's ranks may see different things, and an allgather must leave each its own absent
+//    ranks' blocks. The node clears those only if no rank sees its memory. A rank that did not, and
+//    has other bytes there, gets a copy of its own for as long as that is so.
 #pragma once
 
 #include <atomic>
@@ -48,7 +51,13 @@ class ResultView : public LibraryBuffer {
   // What the node writes. Empty unless this is its first rank.
   virtual std::span<std::byte> node_output() const = 0;
   bool is_shown() const { return is_shown_; }
-  void settle(bool success) noexcept {
+  struct Gap {
+    std::size_t offset = 0;
+    std::size_t size = 0;
+  };
+  // A success leaves the `gaps` as this rank has seen them.
+  void settle(bool success, std::span<const Gap> gaps = {}) noexcept {
+    if (success && !is_shown_ && !gaps.empty() && copies_around(gaps)) return;
     const bool was_shown = is_shown_.exchange(success);
     const bool was_restored = is_restored_.exchange(false);
     if (success) return show(was_shown);
@@ -67,6 +76,8 @@ class ResultView : public LibraryBuffer {
   virtual void show(bool is_shown_already) = 0;
   virtual void hide() = 0;
   virtual void cover_with(const Writer& write) = 0;
+  // If the node has other bytes in the gaps, this restore()s all the rest, and returns true.
+  virtual bool copies_around(std::span<const Gap> /*gaps*/) { return false; }
 
   std::atomic<bool> is_shown_ = false;
   std::atomic<bool> is_restored_ = false;

@@ -1,6 +1,7 @@
 #include "client/local_mail.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace gridcast::client {
 
@@ -11,11 +12,19 @@ bool LocalOutbox::put(Slot to, const engine::Envelope& envelope, std::span<const
   if (is_first && rings_.put(to, envelope, bytes)) return true;
   engine::Envelope kept = envelope;
   kept.bytes.assign(bytes.begin(), bytes.end());
-  lines_[to].envelopes.emplace_back(std::move(kept), send);
+  auto& entry = lines_[to].envelopes.emplace_back(std::move(kept), send);
+  if (send != nullptr) send->in_outbox = &entry.second;
   return false;
 }
 
-void LocalOutbox::put_body(Slot to, PendingMessage& send) { lines_[to].bodies.push_back(&send); }
+void LocalOutbox::put_body(Slot to, PendingMessage& send) {
+  send.in_outbox = &lines_[to].bodies.emplace_back(&send);
+}
+
+void LocalOutbox::finish(PendingMessage& send) {
+  send.in_outbox = nullptr;
+  on_sent_(send);
+}
 
 void LocalOutbox::flush() {
   for (auto line = lines_.begin(); line != lines_.end();)
@@ -26,9 +35,10 @@ bool LocalOutbox::flush(Slot to, Line& line) {
   for (; !line.envelopes.empty(); line.envelopes.pop_front()) {
     const auto& [envelope, send] = line.envelopes.front();
     if (!rings_.put(to, envelope, envelope.bytes)) return false;
-    if (send != nullptr) on_sent_(*send);
+    if (send != nullptr) finish(*send);
   }
   for (; !line.bodies.empty(); line.bodies.pop_front()) {
+    if (line.bodies.front() == nullptr) continue;
     PendingMessage& send = *line.bodies.front();
     const engine::Envelope piece{.kind = engine::Envelope::Kind::piece, .number = send.offer};
     while (send.moved < send.source.size()) {
@@ -36,18 +46,13 @@ bool LocalOutbox::flush(Slot to, Line& line) {
       if (!rings_.put(to, piece, send.source.subspan(send.moved, size))) return false;
       send.moved += size;
     }
-    on_sent_(send);
+    finish(send);
   }
   return true;
 }
 
-void LocalOutbox::forget(Slot to, const PendingMessage& send) {
-  const auto line = lines_.find(to);
-  if (line == lines_.end()) return;
-  std::erase(line->second.bodies, &send);
-  for (auto& [envelope, of] : line->second.envelopes) {
-    if (of == &send) of = nullptr;
-  }
+void LocalOutbox::forget(PendingMessage& send) {
+  if (send.in_outbox != nullptr) *std::exchange(send.in_outbox, nullptr) = nullptr;
 }
 
 }  // namespace gridcast::client

@@ -43,14 +43,15 @@ class LocalOutbox {
   void put_body(Slot to, PendingMessage& send);
   void flush();
   // The send has failed. A short message still goes, since it has spent credit, and is dropped.
-  void forget(Slot to, const PendingMessage& send);
+  static void forget(PendingMessage& send);
 
  private:
   struct Line {
     std::deque<std::pair<engine::Envelope, PendingMessage*>> envelopes;
-    std::deque<PendingMessage*> bodies;
+    std::deque<PendingMessage*> bodies;  // In both, a send that has failed leaves null.
   };
 
+  void finish(PendingMessage& send);
   bool flush(Slot to, Line& line);  // Returns whether all went.
 
   LocalMail& rings_;

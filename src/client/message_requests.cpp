@@ -15,6 +15,15 @@ using client::PendingMessage;
 
 enum class Waits : bool { no, yes };
 
+// Memory that the library has allocated outlasts the message, and so needs no copy.
+bool keep_if_allocated(PendingMessage& message) {
+  const auto bytes = message.is_send() ? message.buffers.input() : message.buffers.output();
+  const auto owner = message.session->library_buffer_under(bytes);
+  if (!client::is_allocated(bytes, owner.get()) || !owner) return false;
+  message.buffers.keep({owner, owner});
+  return true;
+}
+
 template <class Spell>
 Request begin(const std::shared_ptr<CommHandle>& handle, const auto& call, Rank peer, Waits waits,
               Spell spell) {
@@ -26,13 +35,13 @@ Request begin(const std::shared_ptr<CommHandle>& handle, const auto& call, Rank 
   message->report.identity = handle->status->identity;
   message->report.peer = peer;
   message->is_awaited = waits == Waits::yes;
-  message->is_zero_copy =
-      call.zero_copy || handle->zero_copy || !handle->session->can_copy_buffers();
+  spell(*message);
+  message->is_zero_copy = keep_if_allocated(*message) || call.zero_copy || handle->zero_copy ||
+                          !handle->session->can_copy_buffers();
   if (waits == Waits::no) {
     message->style =
         message->is_zero_copy ? CallStyle::zero_copy_request : CallStyle::copying_request;
   }
-  spell(*message);
   std::string refusal = call.refusal;
   if (refusal.empty() && (peer != any_rank || message->is_send())) {
     try {
@@ -66,6 +75,7 @@ Request begin_receive(const std::shared_ptr<CommHandle>& handle, const ReceiveCa
     receive.report.collective = Collective::receive;
     receive.tags = call.tags;
     receive.only_probes = call.only_probes;
+    receive.keeps_room = call.keeps_room;
     if (!call.only_probes) receive.buffers = {{}, call.room};
   });
 }

@@ -26,6 +26,19 @@ void NoticeReader::hear_outcomes_so_far(Lock& lock) {
   wait_until(lock, std::nullopt, [&] { return notices_heard_ >= *count; });
 }
 
+void NoticeReader::hear_waiting_notices(Lock& lock) {
+  const std::uint64_t count = endpoint_.count_arrived_notices();
+  if (notices_heard_ < count)
+    wait_until(lock, std::nullopt, [&] { return notices_heard_ >= count; });
+}
+
+// The thread that reads wakes the rest.
+void NoticeReader::wake_waiters() {
+  if (!receiving_) return news_.notify_all();
+  ++notices_heard_;  // The endpoint counts this one, which hear() will not.
+  endpoint_.wake_receiver();
+}
+
 // Notices come in order, so the answer to any question follows all that the node had said before.
 void NoticeReader::catch_up(Lock& lock) {
   if (standing_.ended) return;

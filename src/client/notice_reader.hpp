@@ -22,6 +22,10 @@ class NoticeReader {
   template <class Done>
   bool wait_until(Lock& lock, std::optional<Duration> timeout, Done done);
   void hear_outcomes_so_far(Lock& lock);
+  // Those that came while no thread was in the library. It costs next to nothing if there are none.
+  void hear_waiting_notices(Lock& lock);
+  // For a thread that has itself ended a call, for which another may be waiting.
+  void wake_waiters();
 
   // A node that runs always answers this question. Returns its number.
   std::uint64_t ask_for_counts();

@@ -89,11 +89,42 @@ void OpenCalls::send(PendingCall& pending, engine::CollectiveArgs&& call) {
   endpoint_.post(std::move(call));
 }
 
-void OpenCalls::add_unawaited(PendingCall&& end) {
-  unawaited_.try_emplace({std::get<0>(end.key), std::get<1>(end.key)}, std::move(end));
+void OpenCalls::hold_end(PendingCall&& end, engine::CollectiveArgs&& call) {
+  held_ends_.emplace_back(std::move(end), std::move(call));
+}
+
+bool OpenCalls::holds_end_on(const CommStatus& status) const {
+  return std::ranges::any_of(held_ends_,
+                             [&](const auto& held) { return held.first.status.get() == &status; });
+}
+
+void OpenCalls::send_ends() {
+  for (auto& [end, call] : std::exchange(held_ends_, {})) {
+    if (!standing_.is_current(*end.status->identity) || standing_.halted) continue;
+    unawaited_.try_emplace({std::get<0>(end.key), std::get<1>(end.key)}, std::move(end));
+    endpoint_.post(std::move(call));
+  }
+}
+
+// A custom operation that still runs holds back the outcomes of its own communicator alone.
+bool OpenCalls::must_wait(const engine::Finished& finished) const {
+  const PendingCall* const call = oldest_of(finished.communicator, finished.sequence);
+  if (call == nullptr || !call->outer) return false;
+  const engine::CommunicatorId id = call->outer->status->identity->id;
+  const Sequence batch = call->outer->sequence;
+  return calls_.lower_bound({id, 0, 0}) != calls_.lower_bound({id, batch, 0}) ||
+         unawaited_.lower_bound({id, 0}) != unawaited_.lower_bound({id, batch});
 }
 
 void OpenCalls::finish(engine::Finished&& finished) noexcept {
+  if (must_wait(finished)) return waiting_.push_back(std::move(finished));
+  deliver(std::move(finished));
+  if (waiting_.empty()) return;
+  for (engine::Finished& earlier : std::exchange(waiting_, {}))
+    must_wait(earlier) ? waiting_.push_back(std::move(earlier)) : deliver(std::move(earlier));
+}
+
+void OpenCalls::deliver(engine::Finished&& finished) noexcept {
   const engine::CommunicatorId id = finished.communicator;
   if (PendingCall* const oldest = oldest_of(id, finished.sequence)) {
     forget(*oldest);
@@ -120,6 +151,7 @@ void OpenCalls::keep_untold_change(const PendingCall& pending) {
 }
 
 void OpenCalls::fail_all(Error ending) noexcept {
+  waiting_.clear();
   for (const auto& [number, pending] : std::exchange(calls_, {})) {
     conclude(*pending, {.error = pending->due.value_or(ending)});
   }
@@ -206,7 +238,12 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
   }
   // After a halt, exit() may have destroyed the buffers. No success is concluded then.
   const bool may_write = report.error == Error::none || !standing_.halted;
-  if (may_write) pending.buffers.settle_result(report.error == Error::none);
+  if (may_write && pending.buffers.names_result()) {
+    const bool has_gaps = report.error == Error::none && report.collective == Collective::allgather;
+    pending.buffers.settle_result(report.error == Error::none,
+                                  has_gaps ? absent_from(report) : std::vector<Rank>(),
+                                  report.identity->size);
+  }
   if (may_write && pending.style != CallStyle::copying_request) buffers_.settle(pending);
   // A batch's failure is looked for at its end.
   if (report.error != Error::none && !report.is_provisional()) watch(report);

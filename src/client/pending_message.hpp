@@ -30,18 +30,23 @@ struct PendingMessage : PendingCall {
   // does for now, since a thread waits for the outcome and will not return without it.
   bool is_zero_copy = false;
   bool is_awaited = false;
+  bool keeps_room = false;    // See ReceiveCall.
   bool is_only_call = false;  // See gridcast/wait_alone.hpp.
-  void* label = nullptr;      // See gridcast/message_queue.hpp.
+  int waiting_threads = 0;
+  void* label = nullptr;  // See gridcast/message_queue.hpp.
 
   Stage stage = Stage::over;
-  Labelled::iterator place;        // In RankMail's list, while it has a label and is open.
-  std::uint64_t number = 0;        // It rises with each that this process begins.
+  PendingMessage** in_outbox = nullptr;  // The entry by which a LocalOutbox knows of this send.
+  std::optional<std::size_t> untold_at;  // Its place in RankMail's list of those.
+  engine::Life life = 0;                 // In which it began.
+  Labelled::iterator place;              // In RankMail's list, while it has a label and is open.
+  std::uint64_t number = 0;              // It rises with each that this process begins.
   std::uint64_t offer = 0;         // The sender's number of the message that a receive has matched.
   std::uint64_t senders_save = 0;  // Likewise, its Envelope::saves.
   std::uint64_t count = 0;         // Which of the rank's counts of messages it belongs in.
   bool has_message = false;        // A receive has taken one, even one that is too long.
 
-  // Where a long message's bytes are read or written: in the program's buffer, or in `copy`.
+  // Where the message's bytes are read or written: in the program's buffer, or in `copy`.
   std::span<const std::byte> source;
   std::span<std::byte> target;
   std::size_t moved = 0;

@@ -63,6 +63,7 @@ void RankMail::begin(PendingMessage& message, std::string_view refusal) {
   if (!refusal.empty()) return conclude(message, refused(std::string(refusal)));
   message.number = ++last_number_;
   message.count = count_;
+  message.life = box.life;
   message.is_send() ? begin_send(box, message) : begin_receive(box, message);
 }
 
@@ -75,7 +76,7 @@ void RankMail::begin_send(Box& box, PendingMessage& send) {
                     .to = send.peer,
                     .tag = send.report.tag,
                     .size = data.size(),
-                    .saves = last_save_};
+                    .saves = mark()};
   envelope.note = send.report.note;
   const bool is_local = is_in_rings(send.peer);
   const bool may_go_whole =
@@ -95,7 +96,7 @@ void RankMail::begin_send(Box& box, PendingMessage& send) {
     envelope.number = send.number;
   }
   envelope.account = account.value_or(0);
-  ++balance_;
+  count(send, +1);
   send.has_message = true;
   if (send.peer == self_) ++box.sent_to_self;
   if (account && is_local) {
@@ -115,11 +116,11 @@ void RankMail::begin_send(Box& box, PendingMessage& send) {
 }
 
 void RankMail::begin_receive(Box& box, PendingMessage& receive) {
-  if (receive.only_probes) {
-    if (Envelope* const found = box.matcher.find_message(receive))
-      return match(box, receive, *found, {});
-  } else if (std::optional<Envelope> found = box.matcher.take_message(receive)) {
-    return match(box, receive, *found, found->bytes);
+  if (Envelope* const found = box.matcher.find_message(receive)) {
+    if (receive.only_probes) return match(box, receive, *found, {});
+    if (!make_room(receive, *found)) return;
+    Envelope taken = box.matcher.take_message(receive).value();
+    return match(box, receive, taken, taken.bytes);
   }
   if (has_no_peer(box, receive)) return;
   box.matcher.open(receive);
@@ -150,16 +151,24 @@ bool RankMail::hear(engine::Notice& notice) noexcept {
     if (finished->communicator != engine::kBodies) return false;
     const auto found = under_way_.find(finished->sequence);
     if (found == under_way_.end() || is_halted) return true;
-    PendingMessage& message = *found->second;
-    const auto failure = finished->error == Error::none
-                             ? std::nullopt
-                             : failure_of(box_of(message), *message.status);
-    conclude(message, failure.value_or(*finished));
+    take_back_from_node(*found->second, *finished);
   } else {
     hear_in_passing(notice);
     return false;
   }
   return true;
+}
+
+// A body that the rank's own process has yet to copy can end well after its life has.
+void RankMail::take_back_from_node(PendingMessage& message, engine::Finished how) {
+  Box& box = box_of(message);
+  const bool is_too_late =
+      box.life != message.life || (parts_.endings.is_over(message.report.identity->incarnation) &&
+                                   !parts_.endings.end_of_job());
+  if (is_too_late && how.error == Error::none)
+    how.error = has_eras_ ? Error::restore_needed : Error::membership_changed;
+  conclude(message,
+           how.error == Error::none ? how : failure_of(box, *message.status).value_or(how));
 }
 
 // Another rank of the node may be admitted, and send, a moment before this one knows its own rank.
@@ -201,6 +210,7 @@ void RankMail::take_in(Box& box, Envelope&& envelope, Bytes bytes) {
   }
   while (PendingMessage* const receive =
              is_early ? nullptr : box.matcher.take_receive(envelope.from, envelope.tag)) {
+    if (!make_room(*receive, envelope)) continue;
     match(box, *receive, envelope, bytes);
     if (!receive->only_probes) return;
   }
@@ -225,6 +235,28 @@ void RankMail::take_answer(const Envelope& answer, Bytes bytes) {
   succeed(message);
 }
 
+// Finds a place for the body, if there is one. A receive that lacks the memory for that is refused,
+// and leaves the message to the next.
+bool RankMail::make_room(PendingMessage& receive, const Envelope& message) {
+  const std::span<std::byte> room = receive.buffers.output();
+  if (message.kind != Kind::offer || message.size == 0 || message.size > room.size()) return true;
+  // Pieces are written under the session's lock, but a node writes whatever the program does.
+  const bool is_local = is_in_rings(message.from);
+  const bool lasts = is_local ? receive.is_awaited
+                              : receive.style == CallStyle::blocking &&
+                                    !parts_.buffers_may_be_destroyed(message.size);
+  try {
+    receive.target = receive.is_zero_copy || (lasts && !receive.keeps_room)
+                         ? room.first(message.size)
+                         : make_copy(receive, message.size, !is_local);
+    return true;
+  } catch (const std::bad_alloc&) {
+    conclude(receive,
+             refused("there is no memory for its copy, and the message is still to be had"));
+    return false;
+  }
+}
+
 void RankMail::match(Box& box, PendingMessage& receive, Envelope& message, Bytes bytes) {
   OutcomeData& report = receive.report;
   report.peer = box.ranks.empty() ? message.from : box.ranks.at(message.from);
@@ -235,17 +267,21 @@ void RankMail::match(Box& box, PendingMessage& receive, Envelope& message, Bytes
   receive.peer = message.from;
   receive.has_message = true;
   receive.senders_save = message.saves;
+  if (!has_eras_) {
+    note_world_life(message.saves);
+    receive.count = message.saves == world_life_ ? count_ : 0;
+  }
   return_credit(message);
   const std::span<std::byte> room = receive.buffers.output();
   const bool is_offer = message.kind == Kind::offer;
-  if (is_offer && message.size > 0 && message.size <= room.size())
-    return fetch_body(receive, message);
+  if (!receive.target.empty()) return fetch_body(receive, message);
   if (is_offer) post(answer(Kind::unwanted, message));
   if (message.size > room.size()) {
     return conclude(receive, refused(fmt::format("the message has {} bytes, and its buffer {}",
                                                  message.size, room.size())));
   }
-  if (receive.is_zero_copy || receive.is_awaited) {
+  if (receive.is_zero_copy || (receive.is_awaited && !receive.keeps_room)) {
+    receive.target = room.first(bytes.size());
     fabric::copy_bytes(bytes, room.data());
   } else if (message.bytes.empty()) {
     receive.whole.assign(bytes.begin(), bytes.end());
@@ -255,22 +291,9 @@ void RankMail::match(Box& box, PendingMessage& receive, Envelope& message, Bytes
   succeed(receive);
 }
 
-// Pieces are written under the session's lock, but a node writes whatever the program does.
 void RankMail::fetch_body(PendingMessage& receive, const Envelope& offer) {
-  const bool is_local = is_in_rings(offer.from);
-  const bool lasts =
-      receive.is_zero_copy || (is_local ? receive.is_awaited
-                                        : receive.style == CallStyle::blocking &&
-                                              !parts_.buffers_may_be_destroyed(offer.size));
-  try {
-    receive.target = lasts ? receive.buffers.output().first(offer.size)
-                           : make_copy(receive, offer.size, !is_local);
-  } catch (const std::bad_alloc&) {
-    post(answer(Kind::unwanted, offer));
-    return conclude(receive, refused("out of memory"));
-  }
   Envelope matched = answer(Kind::matched, offer);
-  if (!is_local) return give_to_node(receive, std::move(matched));
+  if (!is_in_rings(offer.from)) return give_to_node(receive, std::move(matched));
   matched.tag = receive.number;
   post(std::move(matched));
   wait_in(Stage::in_rings, receive);
@@ -299,8 +322,9 @@ void RankMail::give_to_node(PendingMessage& message, Envelope&& envelope) {
                               .output = reinterpret_cast<engine::Address>(message.target.data()),
                               .era = era_};
   call.body = std::move(envelope);
-  parts_.endpoint.lend(
-      {message.source, message.target, message.copy.is_shared ? message.copy.bytes : nullptr});
+  parts_.endpoint.lend({message.source, message.target,
+                        message.copy.is_shared ? message.copy.bytes : nullptr,
+                        message.buffers.owners()});
   parts_.endpoint.post(std::move(call));
 }
 
@@ -343,38 +367,58 @@ void RankMail::stop_waiting(PendingMessage& message) {
 
 void RankMail::forget(PendingMessage& message) {
   if (message.stage == Stage::unmatched) box_of(message).matcher.close(message);
-  if (message.stage == Stage::in_rings) outbox_->forget(slot_of(message.peer), message);
+  LocalOutbox::forget(message);
   stop_waiting(message);
 }
 
 void RankMail::conclude(PendingMessage& message, const engine::Finished& how) {
-  OutcomeData& report = message.report;
-  report.members = message.status->members;
-  if (how.error != Error::none) {
-    if (message.stage == Stage::in_rings) outbox_->forget(slot_of(message.peer), message);
-    const bool is_in_place = !message.target.empty() && !message.copy.bytes;
-    if (is_in_place && !parts_.standing.halted) parts_.endpoint.zero(message.target);
-    if (message.is_send() && message.has_message && message.count == count_) --balance_;
-    report.error = how.error;
-    report.reason = how.reason;
-    report.left = how.left.expand();
-    report.came = how.came.expand();
-    if (how.error == Error::refused) report.culprits = {report.identity->rank};
-    if (how.error == Error::mismatch && report.peer != any_rank) {
-      report.culprits = {report.peer};
-      if (report.reason.empty()) report.reason = "that rank has left";
-    }
-    if (how.error == Error::restore_needed) report.news = parts_.numbering.news();
-    parts_.calls.watch(report);
-  }
+  message.report.members = message.status->members;
+  if (how.error != Error::none) fail(message, how);
   stop_waiting(message);
-  message.outcome = std::make_shared<OutcomeData>(report);
+  message.outcome = std::make_shared<OutcomeData>(message.report);
   if (message.label != nullptr) ended_labels_.push_back(message.label);
+  if (message.number == 0 || ends_a_life(how.error)) return;
+  message.untold_at = untold_.size();
+  untold_.push_back(&message);
+}
+
+// From here on the message never touches the program's buffer, which other calls may therefore use.
+void RankMail::fail(PendingMessage& message, const engine::Finished& how) {
+  LocalOutbox::forget(message);
+  // The buffer of a request that copies was sure to exist only while a thread waited for it.
+  const bool lasts = message.stage != Stage::over || message.is_zero_copy || message.is_awaited;
+  if (!message.copy.bytes && !message.target.empty() && lasts && !parts_.standing.halted)
+    parts_.endpoint.zero(std::exchange(message.target, {}));
+  parts_.buffers.release(message);
+  if (message.is_send() && std::exchange(message.has_message, false)) count(message, -1);
+  OutcomeData& report = message.report;
+  report.error = how.error;
+  report.reason = how.reason;
+  report.left = how.left.expand();
+  report.came = how.came.expand();
+  report.culprits.clear();
+  if (how.error == Error::refused) report.culprits = {report.identity->rank};
+  if (how.error == Error::mismatch && report.peer != any_rank) {
+    report.culprits = {report.peer};
+    if (report.reason.empty()) report.reason = "that rank has left";
+  }
+  if (how.error == Error::restore_needed) report.news = parts_.numbering.news();
+  if (report.unchecked) report.unchecked->dismiss();
+  parts_.calls.watch(report);
+}
+
+void RankMail::strike_off(PendingMessage& message) {
+  const std::optional<std::size_t> place = std::exchange(message.untold_at, std::nullopt);
+  if (!place) return;
+  PendingMessage* const last = untold_.back();
+  untold_.pop_back();
+  if (last != &message) (untold_[*place] = last)->untold_at = place;
 }
 
 void RankMail::hand_back(PendingMessage& message, bool writes) {
+  strike_off(message);
   if (!message.is_send() && message.has_message && message.count == count_) {
-    --balance_;
+    count(message, -1);
     senders_save_ = std::max(senders_save_, message.senders_save);
   }
   if (writes && !message.is_send() && message.report.error == Error::none) {

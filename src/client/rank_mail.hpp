@@ -1,13 +1,16 @@
 // A rank's side of the protocol in engine/envelope.hpp: lives, credit, leavers and a save's counts.
 // It is guarded by the session's lock. The numbered invariants are tests/model/messages.pml's.
 //
-// Lives (3). A rank first *hears* of a communicator's next life. It then fails its open messages
-// and drops earlier ones. New ones fail until the program has *had* the outcome of the collective
-// that failed, or has restored. With checkpoints, the life of every communicator is its era.
+// Lives (3). A rank first *hears* of a communicator's next life. It then fails every send and
+// receive whose outcome the program has not had, however far that had got, and drops earlier
+// messages. New ones fail until the program has *had* the outcome of the collective that failed, or
+// has restored. With checkpoints, the life of every communicator is its era.
 //
 // Saves (4). A message bears the number of its sender's last save or restore. A save is refused if
 // the ranks have sent more than they have received, or if any has received one that bears its
 // number. A restore is refused while a message is open, and drops those that bear an earlier one.
+// finish() counts too. Without checkpoints a message bears the world's life, with which counts
+// begin.
 //
 // Replays. A newcomer has no count, credit or watch of the dead rank's. So all counts begin afresh
 // with a record, and the other two with the takeover (tests/model/replayed_messages.pml).
@@ -34,6 +37,7 @@ class RankMail {
     Endings& endings;
     const Numbering& numbering;
     OpenCalls& calls;
+    HeldBuffers& buffers;
     std::function<bool(std::size_t)> buffers_may_be_destroyed;  // See Session.
   };
   explicit RankMail(Parts parts);
@@ -103,7 +107,8 @@ class RankMail {
     Matcher matcher;
     std::vector<Envelope> early;  // Of what may be a later life.
     // The rest are of this life. The sets have world ranks.
-    int sent_to_self = 0;  // And still on their way.
+    std::int64_t balance = 0;  // Its part of `balance_`, without checkpoints.
+    int sent_to_self = 0;      // And still on their way.
     std::unordered_set<Rank> watched;
     std::unordered_set<Rank> gone;
     std::size_t members_gone = 0;  // So many of the first can send nothing to a wildcard.
@@ -118,13 +123,17 @@ class RankMail {
   void take_in(Box& box, Envelope&& envelope, Bytes bytes);
   void take_answer(const Envelope& answer, Bytes bytes);
   void read_rings();
+  bool make_room(PendingMessage& receive, const Envelope& message);
   void match(Box& box, PendingMessage& receive, Envelope& message, Bytes bytes);
   void fetch_body(PendingMessage& receive, const Envelope& offer);
   void give_to_node(PendingMessage& message, Envelope&& envelope);
+  void take_back_from_node(PendingMessage& message, engine::Finished how);
   void wait_in(Stage stage, PendingMessage& message);
   void stop_waiting(PendingMessage& message);
   void succeed(PendingMessage& message) { conclude(message, {}); }
   void conclude(PendingMessage& message, const engine::Finished& how);
+  void fail(PendingMessage& message, const engine::Finished& how);
+  void strike_off(PendingMessage& message);
   void post(Envelope&& envelope);
   void return_credit(const Envelope& message);
   bool is_in_rings(Rank peer) const { return rings_ != nullptr && peer / slots_ == self_ / slots_; }
@@ -139,12 +148,16 @@ class RankMail {
   void hear_of(engine::NewLife&& change);
   void begin_life(Box& box, engine::Life life);
   void fail_open_messages(Box& box);
+  void fail_untold(const engine::Finished& how, std::optional<engine::CommunicatorId> only_on = {});
   void sort_again(Box& box);
   void watch(Box& box, Rank peer);
   void watch_for_wildcards(Box& box, const CommStatus& status);
   void hear_last(Box& box, Rank leaver);
   bool has_no_peer(const Box& box, PendingMessage& message);
   void begin_count();
+  void count(const PendingMessage& message, int change);
+  void note_world_life(engine::Life life);
+  std::uint64_t mark() const { return has_eras_ ? last_save_ : world_life_; }  // Envelope::saves.
 
   Parts parts_;
   LocalMail* const rings_;
@@ -156,9 +169,12 @@ class RankMail {
   int world_size_ = 0;  // Until the first admission.
 
   std::unordered_map<engine::CommunicatorId, Box> boxes_;
-  // Only the latest, each with `last_save_` as it then was, since a restore may bring it back.
+  // Only the latest, each with mark() as it then was, since a restore may bring it back.
   std::deque<std::pair<engine::CommunicatorId, std::uint64_t>> given_up_;
   std::unordered_map<std::uint64_t, PendingMessage*> under_way_;  // In the rings or at the node.
+  // Those with an outcome that the program has not had, and that the end of their life would
+  // change.
+  std::vector<PendingMessage*> untold_;
   std::uint64_t last_number_ = 0;
   int open_ = 0;
   std::vector<ScratchBuffer> spares_;
@@ -170,7 +186,8 @@ class RankMail {
   int admitted_in_ = -1;  // The incarnation.
   int endings_heard_ = 0;
 
-  std::uint64_t count_ = 0;
+  std::uint64_t count_ = 1;  // No message belongs in count 0.
+  engine::Life world_life_ = 0;
   std::int64_t balance_ = 0;
   std::int64_t balance_in_save_ = 0;  // The last. All ranks' cancel out, once that has succeeded.
   std::uint64_t last_save_ = 0;       // These four are as in Envelope::saves.

@@ -22,7 +22,7 @@ RankMail::Box& RankMail::open_box(const std::shared_ptr<CommStatus>& status) {
 void RankMail::give_up(engine::CommunicatorId communicator) {
   constexpr std::size_t kRemembered = 1024;
   if (given_up_.size() == kRemembered) given_up_.pop_front();
-  given_up_.emplace_back(communicator, last_save_);
+  given_up_.emplace_back(communicator, mark());
   const auto box = boxes_.find(communicator);
   if (box == boxes_.end()) return;
   begin_life(box->second, engine::kNoLife);
@@ -73,6 +73,7 @@ void RankMail::hear_in_passing(const engine::Notice& notice) {
     slots_ = welcome->ranks_per_node;
     world_size_ = welcome->ranks().size();
     credit_.begin(world_size_, world.next);
+    note_world_life(world.next);
   } else if (std::holds_alternative<engine::NewEra>(notice)) {
     has_eras_ = true;
   }
@@ -88,7 +89,10 @@ void RankMail::hear_of(engine::NewLife&& change) {
   if (change.communicator == engine::CommunicatorId::world) {
     for (const Rank rank : united(change.left, change.came).expand())
       credit_.renew(rank, change.life);
+    note_world_life(change.life);
   }
+  fail_untold({.error = change.error, .left = change.left, .came = change.came},
+              change.communicator);
   Box& box = box_of(change.communicator);
   const engine::Life life = box.changes.emplace_back(std::move(change)).life;
   begin_life(box, life);
@@ -98,6 +102,10 @@ void RankMail::keep_up() noexcept {
   const bool has_ended = parts_.standing.ended;
   if (has_ended || endings_heard_ != parts_.endings.count()) {
     endings_heard_ = parts_.endings.count();
+    // The job's end, or the rank's own leaving, takes back nothing that has been done.
+    if (!parts_.endings.end_of_job() && !parts_.standing.leaving)
+      fail_untold(
+          {.error = endings_heard_ > 0 ? parts_.endings.of(endings_heard_ - 1) : Error::evicted});
     for (auto& [id, box] : boxes_) fail_open_messages(box);
     // The next incarnation's messages may come before its admission does.
     for (auto& [id, box] : boxes_) {
@@ -108,6 +116,7 @@ void RankMail::keep_up() noexcept {
   }
   if (era_ == parts_.numbering.news().era) return;
   era_ = parts_.numbering.news().era;
+  fail_untold({.error = Error::restore_needed});
   begin_count();
   credit_.begin(world_size_, engine::first_number_of(era_));
   for (auto& [id, box] : boxes_) begin_life(box, engine::first_number_of(era_));
@@ -115,6 +124,7 @@ void RankMail::keep_up() noexcept {
 
 void RankMail::begin_life(Box& box, engine::Life life) {
   if (life > box.life) box.sent_to_self = 0;  // An offer of an ended life may never come.
+  if (life > box.life && life != engine::kNoLife) balance_ -= std::exchange(box.balance, 0);
   box.life = std::max(box.life, life);
   fail_open_messages(box);
   sort_again(box);
@@ -131,6 +141,19 @@ void RankMail::fail_open_messages(Box& box) {
   for (PendingMessage* const message : open) {
     const engine::Finished ended{.error = Error::evicted};
     conclude(*message, failure_of(box, *message->status).value_or(ended));
+  }
+}
+
+// These had an outcome, but the program has not asked for it.
+void RankMail::fail_untold(const engine::Finished& how,
+                           std::optional<engine::CommunicatorId> only_on) {
+  for (std::size_t at = untold_.size(); at-- > 0;) {
+    PendingMessage& message = *untold_[at];
+    if (only_on && message.report.identity->id != *only_on) continue;
+    strike_off(message);
+    fail(message, how);
+    message.has_message = false;
+    message.outcome = std::make_shared<OutcomeData>(message.report);
   }
 }
 
@@ -161,7 +184,7 @@ void RankMail::watch(Box& box, Rank peer) {
         .life = box.life,
         .from = self_,
         .to = peer,
-        .saves = last_save_});
+        .saves = mark()});
 }
 
 // One member that stays is enough. Each rank begins with the next, so that none has all the asks.
@@ -200,6 +223,25 @@ void RankMail::fail_forsaken(PendingMessage& receive) {
 void RankMail::begin_count() {
   ++count_;
   balance_ = balance_in_save_ = 0;
+  for (auto& [id, box] : boxes_) box.balance = 0;
+}
+
+// Without checkpoints a communicator's life may end alone, and its messages' count ends with it.
+void RankMail::count(const PendingMessage& message, int change) {
+  if (message.count != count_) return;
+  const auto box = has_eras_ ? boxes_.end() : boxes_.find(message.report.identity->id);
+  if (box != boxes_.end()) {
+    if (box->second.life != message.life) return;
+    box->second.balance += change;
+  }
+  balance_ += change;
+}
+
+// A message may bring the news before the node does.
+void RankMail::note_world_life(engine::Life life) {
+  if (has_eras_ || life <= world_life_) return;
+  world_life_ = life;
+  begin_count();
 }
 
 void RankMail::note_takeover(const engine::TakeoverNews& news) {
@@ -223,7 +265,9 @@ void RankMail::mark_step(const PendingCall& step, engine::CollectiveArgs& call,
   const std::uint64_t mark = call.sequence + 1;
   if (step.part_of == Collective::restore) restoring_ = mark;
   if (!call.refusal.empty()) return;
-  if (step.parts_messages) {
+  if (step.ends_job == JobEnd::finished) {
+    call.mail = {balance_};
+  } else if (step.parts_messages) {
     call.mail = {balance_, senders_save_ >= mark};
     balance_in_save_ = balance_;
     last_save_ = mark;

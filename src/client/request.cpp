@@ -36,6 +36,8 @@ void Request::abandon() { pending_->session->abandon(*pending_); }
 
 bool Request::cancel() { return pending_->session->cancel(*pending_); }
 
+bool Request::is_of_ended_life() { return pending_->session->is_of_ended_life(*pending_); }
+
 Sequence Request::sequence() const { return pending_->report.sequence; }
 
 Request client::Access::request(std::shared_ptr<PendingCall> pending) {

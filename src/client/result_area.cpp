@@ -67,6 +67,23 @@ class ResultArea::View final : public ResultView {
     write(view_.bytes().data());
     view_.make_read_only();
   }
+  bool copies_around(std::span<const Gap> gaps) override {
+    os::Mapping shared(bytes().size());
+    shared.map_file(*area_->file_, entry_.offset, Access::read);
+    const auto own = [this](Gap gap) { return bytes().subspan(gap.offset, gap.size); };
+    const auto is_same = [&](Gap gap) {
+      return std::ranges::equal(own(gap), shared.bytes().subspan(gap.offset, gap.size));
+    };
+    if (std::ranges::all_of(gaps, is_same)) return false;
+    std::vector<std::vector<std::byte>> kept;
+    for (const Gap gap : gaps) kept.emplace_back(own(gap).begin(), own(gap).end());
+    restore([&](std::byte* start) {
+      std::ranges::copy(shared.bytes(), start);
+      for (std::size_t at = 0; at < gaps.size(); ++at)
+        std::ranges::copy(kept[at], start + gaps[at].offset);
+    });
+    return true;
+  }
 
  private:
   std::shared_ptr<ResultArea> area_;

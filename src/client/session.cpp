@@ -30,6 +30,7 @@ void Session::leave() noexcept {
     if (calls_.all_are_on(engine::CommunicatorId::side)) forgo_replay(lock, "a rank left the job");
     const bool is_end_of_job = endings_.end_of_job().has_value();
     if (((!calls_.empty() || !mail_->is_idle()) && !is_end_of_job) || has_left_) return;
+    calls_.send_held_ends();
     fail_open_batches();
     standing_.leaving = true;
     const bool is_outsider = !is_end_of_job && endings_.is_over(standing_.incarnation);
@@ -260,6 +261,8 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
     if (!standing_.ended) halt();
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
+  calls_.send_held_ends();
+  late_failures_.note_call();
   const bool splits = call.collective == Collective::split;
   names_.on_call(*pending.status, splits || !call.subgroup.empty());
   if (goes_on_by(pending)) names_.give_up_dropped();
@@ -279,6 +282,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   if (is_message(pending.report.collective)) return await_message(pending, timeout);
   if (ProcessMutex::interrupted()) return evicted_outcome(pending.report);
   Lock lock(mutex_);
+  if (!pending.outcome) calls_.send_held_ends();
   if (!pending.outcome && !standing_.halted && goes_on_by(pending)) names_.give_up_dropped();
   {
     const Awaiting awaiting{++standing_.awaited_calls};
@@ -296,6 +300,8 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
       pending.status->next > pending.report.sequence + 1 || pending.report.place;
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
+  if (pending.outcome && !pending.is_told)
+    late_failures_.note_told(pending, numbering_.needs_restore());
   pending.is_told = pending.outcome != nullptr;
   RankMail::note_if_told(pending);
   if (pending.is_told && asker == Asker::request) set_open(pending, false);
@@ -306,6 +312,7 @@ void Session::begin_batch(const std::shared_ptr<CommStatus>& status) {
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
   status->require_open();
+  calls_.send_held_ends();
   if (status != world_) forgo_replay(lock, kMadeOtherCall);
   if (status->batch)
     throw std::invalid_argument(status->identity->name + " has a batch open already");
@@ -320,6 +327,10 @@ void Session::claim_for_batch(CommStatus& by, const CommStatus& other) {
 
 // Like discard(), it must not wait. But the node holds nothing of the program's for a batch's end,
 // so the incarnation can go on.
+//
+// Whatever has abandoned the batch may go on to end the process, and the others must then hear of a
+// death and not of a refusal. So the end waits until the rank shows that it goes on, by a call, a
+// wait or by leaving.
 void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
                          engine::DueChange cause) noexcept {
   if (out_of_reach() || endpoint_->abandoned()) return;
@@ -329,6 +340,7 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
       .collective = Collective::batch,
       .refusal = std::string(kBatchWasAbandoned),
       .is_unawaited = !status->batch->failure || !*status->batch->failure_is_seen};
+  const bool is_no_refusal = status->batch->failure || !cause.empty();
   end.due_change = std::move(cause);
   end.was_overlooked = end.is_unawaited && status->batch->failure;
   if (!end.is_unawaited && !status->batch->is_inner) status->told = status->batch->sequence + 1;
@@ -336,8 +348,8 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
   numbering_.number(pending, end, /*is_step_of_restore=*/false);
   if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
   if (forgo_replay_of_dropped_batch()) return;
-  calls_.add_unawaited(std::move(pending));
-  endpoint_->post(std::move(end));
+  calls_.hold_end(std::move(pending), std::move(end));
+  if (is_no_refusal || standing_.awaited_calls > 0) calls_.send_held_ends();
 }
 
 void Session::require_no_batch(std::string_view what) {
@@ -355,6 +367,8 @@ bool Session::is_inside_other_batch(const CommStatus& status) {
 
 void Session::set_open(PendingCall& request, bool is_open) {
   if (std::exchange(request.is_open_request, is_open) == is_open) return;
+  if (is_open) request.opened_in = numbering_.restored();
+  if (request.opened_in != numbering_.restored()) return;
   open_requests_ += is_open ? 1 : -1;
   if (is_message(request.report.collective)) open_messages_ += is_open ? 1 : -1;
 }
@@ -416,14 +430,18 @@ void Session::discard(PendingCall& pending) noexcept {
           name(pending.report.collective), communicator.name, consequence));
     };
     const bool is_unwritten = pending.has_output_to_write();
+    const bool is_of_ended_era = pending.era < numbering_.news().era;
     buffers_.release(pending);
     if (standing_.halted) {
       halt();  // An interrupted thread may have only just begun it.
     } else if (!endpoint_->abandoned() && retire_if_open(lock, pending)) {
       log_mistake("ends its node's incarnation");
-    } else if (is_unwritten) {
+    } else if (is_unwritten && !is_of_ended_era) {
       log_mistake("leaves its output unwritten");
     }
+    // The rank's next call tells of that too, unless it has restored.
+    if (is_of_ended_era && !pending.is_told && pending.report.unchecked)
+      pending.report.unchecked->dismiss();
     OpenCalls::keep_untold_change(pending);
   } catch (...) {
     if (!endpoint_->abandoned()) std::terminate();  // The node may still have the buffers.
@@ -441,8 +459,6 @@ bool Session::is_decided(const PendingCall& pending) const {
 // rejoin() waits for all. So a late abandon() cannot end the next.
 bool Session::retire_if_open(Lock& lock, PendingCall& pending) {
   if (!pending.outcome) reader_.hear_outcomes_so_far(lock);
-  // The node answers such a call at once, unless it is stopped. By then the job has given it up.
-  constexpr Duration kWaitForTheNode = std::chrono::seconds(3);
   if (is_decided(pending))
     reader_.wait_until(lock, kWaitForTheNode, [&] { return pending.outcome != nullptr; });
   if (pending.outcome) return false;
@@ -467,6 +483,7 @@ void Session::retire(Lock& lock, const CommIdentity& communicator) {
   // Every call may have finished first, and then no outcome has told of the ending.
   endings_.note(communicator.incarnation, Error::evicted);
   mail_->keep_up();
+  reader_.wake_waiters();
 }
 
 void Session::retire(const CommIdentity& communicator) {
@@ -515,11 +532,27 @@ bool Session::has_stopped() {
 
 bool Session::begin_restore(const CommIdentity& communicator, bool holds_checkpoint) {
   if (ProcessMutex::interrupted()) return false;
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
   if (!latest_era_ || !world_ || world_->identity.get() != &communicator ||
       numbering_.batches().around(*world_))
     return false;
+  answer_late_failure(lock);
+  // The state may be the output of a request, which gives way once the node has let go of it.
+  reader_.wait_until(lock, kWaitForTheNode,
+                     [&] { return !buffers_.awaits_outcome_of_ended_era(); });
   return numbering_.begin_restore(latest_era_->number, holds_checkpoint);
+}
+
+void Session::answer_late_failure(Lock& lock) {
+  if (!late_failures_.must_ask() || standing_.halted || standing_.leaving) return;
+  if (!numbering_.needs_restore() && !standing_.ended) {
+    endpoint_->post(engine::GoBack{
+        latest_era_->number, "a request that a death had failed was waited for after the restore"});
+  }
+  reader_.wait_until(lock, std::nullopt, [this] {
+    return numbering_.needs_restore() || endings_.is_over(standing_.incarnation);
+  });
+  numbering_.news().tell();
 }
 
 bool Session::finish_restore(CommStatus& world, const std::function<void()>& write_state) {
@@ -532,7 +565,9 @@ bool Session::finish_restore(CommStatus& world, const std::function<void()>& wri
   if (standing_.halted) return false;
   write_state();
   mail_->note_restore();
+  const engine::Era before = numbering_.restored();
   if (&world == world_.get()) numbering_.finish_restore(world);
+  if (numbering_.restored() != before) open_requests_ = open_messages_ = 0;
   has_only_succeeded_ = true;
   return true;
 }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "client/comm_handle.hpp"
+#include "client/late_failures.hpp"
 #include "client/names.hpp"
 #include "client/notice_reader.hpp"
 #include "client/numbering.hpp"
@@ -100,6 +101,8 @@ class Session : public std::enable_shared_from_this<Session> {
   // no outcome yet. The second is for a request that is destroyed, and logs that as a mistake.
   void abandon(PendingCall& pending);
   void discard(PendingCall& pending) noexcept;
+  // Whether a death or the like has decided the request, so that discard() ends no incarnation.
+  bool is_of_ended_life(PendingCall& request);
   // Ends the incarnation to which the communicator belongs, unless that is over.
   void retire(const CommIdentity& communicator);
   engine::NodeCounters counters();
@@ -155,6 +158,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
  private:
   using Lock = ProcessMutex::Lock;
+  // The node answers a decided call at once, unless it is stopped. By then the job has given it up.
+  static constexpr Duration kWaitForTheNode = std::chrono::seconds(3);
 
   bool holds_meetings_on(const CommHandle& handle) const;
   bool is_free_to_meet(const CommStatus& status) const;
@@ -167,6 +172,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_decided(const PendingCall& pending) const;
   bool retire_if_open(Lock& lock, PendingCall& pending);
   void retire(Lock& lock, const CommIdentity& communicator);
+  void answer_late_failure(Lock& lock);
   void fail_open_batches();
   void offer_to_leave(Lock& lock);
   void halt();
@@ -213,15 +219,16 @@ class Session : public std::enable_shared_from_this<Session> {
   Standing standing_;
   Endings endings_;
   Numbering numbering_;
+  LateFailures late_failures_;
   std::atomic<std::thread::id> serving_thread_;
   NoticeReader reader_{*endpoint_, standing_,
                        [this](engine::Notice&& notice) { on_notice(std::move(notice)); }};
   Names names_{*endpoint_, standing_, std::bind_front(&Session::drop_messages_of, this)};
-  HeldBuffers buffers_{*endpoint_, standing_};
+  HeldBuffers buffers_{*endpoint_, standing_, numbering_.news()};
   OpenCalls calls_{*endpoint_, standing_, endings_, buffers_, numbering_.news()};
   const std::shared_ptr<RankMail> mail_ = make_mail();
 
-  int open_requests_ = 0;
+  int open_requests_ = 0;  // Of those that have begun since the last era's restore.
   int open_messages_ = 0;  // Among those.
   Heir heir_;
   bool never_leaves_ = false;

@@ -14,6 +14,7 @@ struct Attending {
   PendingMessage& message;
   Endpoint& endpoint;
   ~Attending() {
+    --message.waiting_threads;
     message.is_awaited = false;
     endpoint.expect(Awaited::no_message);
   }
@@ -23,8 +24,8 @@ struct Attending {
 
 std::shared_ptr<RankMail> Session::make_mail() {
   const auto may_be_destroyed = [this](std::size_t size) { return buffers_may_be_destroyed(size); };
-  return std::make_shared<RankMail>(
-      RankMail::Parts{*endpoint_, standing_, endings_, numbering_, calls_, may_be_destroyed});
+  return std::make_shared<RankMail>(RankMail::Parts{*endpoint_, standing_, endings_, numbering_,
+                                                    calls_, buffers_, may_be_destroyed});
 }
 
 void Session::drop_messages_of(engine::CommunicatorId given_up) { mail_->give_up(given_up); }
@@ -34,6 +35,9 @@ void Session::begin_message(PendingMessage& message, std::string_view refusal) {
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes nothing after the rank's last call.
   reader_.wait_until(lock, std::nullopt, [&] { return !standing_.leaving; });
+  calls_.send_held_ends();
+  late_failures_.note_call();
+  reader_.hear_waiting_notices(lock);
   if (!message.buffers.empty() && !endpoint_->may_lend_buffers() && !standing_.ended) halt();
   names_.on_call(*message.status);
   note_message(world_ ? world_->next : 0);
@@ -56,6 +60,7 @@ void Session::begin_message(PendingMessage& message, std::string_view refusal) {
     refusal = "a batch may be done again, so it can have no message: use exchange(), or end it";
   }
   if (!refusal.empty()) message.buffers = {};
+  message.era = numbering_.restored();
   if (!may_overlap) buffers_.hold(message);
   set_open(message, true);
   // A message cannot be sent or had twice, so if memory runs out here the rank dies.
@@ -71,8 +76,9 @@ std::shared_ptr<const OutcomeData> Session::await_message(PendingCall& pending,
   if (ProcessMutex::interrupted()) return evicted_outcome(pending.report);
   PendingMessage& message = message_of(pending);
   Lock lock(mutex_);
-  if (!message.outcome) wait_for_message(lock, message, timeout);
+  if (!message.is_told) wait_for_message(lock, message, timeout);
   if (!message.outcome || message.is_told) return message.outcome;
+  late_failures_.note_told(message, numbering_.needs_restore());
   const bool had_output = message.has_output_to_write();
   close_message(message, /*writes=*/!standing_.halted);
   if (message.report.error == Error::none) mail_->waits().note_success();
@@ -81,13 +87,18 @@ std::shared_ptr<const OutcomeData> Session::await_message(PendingCall& pending,
   return message.outcome;
 }
 
+// The node may have told of the end of the message's life, since it got its outcome.
 void Session::wait_for_message(Lock& lock, PendingMessage& message,
                                std::optional<Duration> timeout) {
+  ++message.waiting_threads;
+  const Attending attending{message, *endpoint_};
+  message.is_awaited = !timeout;
+  reader_.hear_waiting_notices(lock);
+  if (message.outcome) return;
+  calls_.send_held_ends();
   if (!standing_.halted && goes_on_by(message)) names_.give_up_dropped();
   const Awaiting awaiting{++standing_.awaited_calls};
-  const Attending attending{message, *endpoint_};
   endpoint_->expect(mail_->way_of(message));
-  message.is_awaited = !timeout;
   // A rank that is not bound to this wait may yet send to itself.
   bool may_send = timeout && !message.is_only_call;
   const auto is_settled = [&] {
@@ -112,6 +123,7 @@ bool Session::take_ended_messages(std::vector<void*>& labels,
                                   std::span<const Communicator* const> watched, Duration timeout) {
   if (ProcessMutex::interrupted()) return false;
   Lock lock(mutex_);
+  calls_.send_held_ends();
   std::vector<void*>& ended = mail_->ended_labels();
   const auto has_message = [&] {
     return std::ranges::any_of(watched, [this](const Communicator* one) {
@@ -139,6 +151,7 @@ bool Session::cancel(PendingCall& pending) {
   PendingMessage& message = message_of(pending);
   if (!mail_->cancel(message)) return false;
   close_message(message, /*writes=*/false);
+  if (message.waiting_threads > 0) reader_.wake_waiters();
   return true;
 }
 
@@ -156,13 +169,12 @@ void Session::drop_message(PendingCall& pending, bool is_destroyed) noexcept {
         world_ ? world_->identity->rank : 0, name_of_call(message.report), consequence));
   };
   try {
-    mail_->cancel(message);
+    if (mail_->cancel(message) && message.waiting_threads > 0) reader_.wake_waiters();
     if (standing_.halted) {
       halt();  // An interrupted thread may have only just begun it.
     } else if (!endpoint_->abandoned() && !is_over() &&
                message.stage != PendingMessage::Stage::over) {
       reader_.hear_outcomes_so_far(lock);
-      constexpr Duration kWaitForTheNode = std::chrono::seconds(3);
       reader_.wait_until(lock, mail_->is_doomed(message) ? kWaitForTheNode : Duration(), is_over);
       if (!is_over()) {
         retire(lock, *message.report.identity);
@@ -171,6 +183,9 @@ void Session::drop_message(PendingCall& pending, bool is_destroyed) noexcept {
       }
       if (message.report.unchecked) message.report.unchecked->dismiss();
     }
+    // The rank's next call tells of that too.
+    if (ends_a_life(message.report.error) && message.report.unchecked)
+      message.report.unchecked->dismiss();
     if (is_over() && !message.is_send() && message.has_message &&
         message.report.error == Error::none) {
       log_mistake("loses the message");
@@ -179,6 +194,15 @@ void Session::drop_message(PendingCall& pending, bool is_destroyed) noexcept {
     if (!endpoint_->abandoned()) std::terminate();  // The node may still have the buffer.
   }
   close_message(message, /*writes=*/!is_destroyed && !standing_.halted);
+}
+
+bool Session::is_of_ended_life(PendingCall& request) {
+  if (out_of_reach()) return false;
+  Lock lock(mutex_);
+  reader_.hear_waiting_notices(lock);
+  if (ends_a_life(request.report.error)) return true;
+  return is_message(request.report.collective) ? mail_->is_doomed(message_of(request))
+                                               : is_decided(request);
 }
 
 void Session::close_message(PendingMessage& message, bool writes) {
@@ -190,6 +214,7 @@ void Session::close_message(PendingMessage& message, bool writes) {
 
 void Session::require_no_message(const CommStatus& status) {
   const Lock lock(mutex_);
+  if (calls_.holds_end_on(status)) calls_.send_held_ends();  // The node takes none afterwards.
   if (!mail_->is_idle_on(status))
     throw std::invalid_argument("a communicator cannot be closed while a message is open on it");
 }

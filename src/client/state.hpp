@@ -143,6 +143,12 @@ constexpr bool is_message(Collective call) {
   return call == Collective::send || call == Collective::receive;
 }
 
+// Whether it tells of other members, another era, or the end of the rank's incarnation.
+constexpr bool ends_a_life(Error error) {
+  return error == Error::membership_changed || error == Error::restore_needed ||
+         error == Error::stopped || needs_rejoin(error);
+}
+
 // For a call that exit() has overtaken. It reads only what no other thread writes.
 inline std::shared_ptr<const OutcomeData> evicted_outcome(const OutcomeData& call) {
   return std::make_shared<OutcomeData>(OutcomeData{call.identity, call.collective, call.sequence,
@@ -190,6 +196,7 @@ struct PendingCall {
   std::shared_ptr<const OutcomeData> outcome;
   bool is_told = false;          // The program has been given that.
   bool is_open_request = false;  // The program holds a Request, and has yet to ask it for that.
+  engine::Era opened_in = 0;     // Of the last restore before that. The next ends its count.
   std::optional<engine::Opened> created;
   // How the node knows it.
   std::tuple<engine::CommunicatorId, Sequence, engine::BatchPlace> key;

@@ -158,11 +158,13 @@ void Buffers::map_blocks(const RankMap& rank_map, std::span<const LocalCall> cal
       }
     }
   };
+  const bool clears_gaps =
+      std::ranges::all_of(calls, [](const LocalCall& call) { return call.issue->clears_gaps; });
   for (const LocalCall& call : calls) {
     const Role role = role_in(problem_->collective, call);
     add(inputs_, role.input, call, call.issue->input);
     add(outputs_, role.output, call, call.issue->output);
-    if (!call.issue->clears_gaps || role.output == Holds::nothing) continue;
+    if (!clears_gaps || role.output == Holds::nothing) continue;
     for (Rank rank = 0; rank + 1 < std::ssize(offsets); ++rank) {
       if (!rank_map.map.live(rank_map.node_of(rank)))
         gaps_.push_back({call.slot, call.issue->output + offsets[rank], 0, size_of(rank)});

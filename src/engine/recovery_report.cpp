@@ -332,8 +332,8 @@ std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& m
   if (late.empty() && verdict.callers.size() > 1) return mismatch_in(verdict, members);
   if (late.empty() && verdict.unreceived != 0) {
     return Failure{.error = Error::refused,
-                   .reason = fmt::format("no message may cross a save, but {} sent before it had "
-                                         "not been received",
+                   .reason = fmt::format("no message may cross a save or finish(), but {} sent "
+                                         "before it had not been received",
                                          verdict.unreceived)};
   }
   if (late.empty() && verdict.plans_differ) {

@@ -82,6 +82,12 @@ void MessageHistory::settled(const HistoryLine& line) {
   if (place == places_.end()) throw std::invalid_argument("it was never begun");
   Transfer& transfer = transfers_[place->second];
   transfer.error = line.word("error");
+  if (transfer.error == "none" &&
+      transfer.holder->span_of(transfer.communicator) != transfer.span) {
+    breaches_.push_back({Promise::messages,
+                         fmt::format("message {} on world rank {} succeeded after its life's end",
+                                     transfer.id, transfer.rank)});
+  }
   if (transfer.is_send) return;
   transfer.checkpoint = transfer.holder->checkpoint;
   if (const auto message = line.find("message")) {

@@ -13,6 +13,7 @@
 #include "config/log.hpp"
 #include "config/starters.hpp"
 #include "gridcast/compared_run.hpp"
+#include "os/blocked_signals.hpp"
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
@@ -119,6 +120,12 @@ class RankEndpoint final : public client::Endpoint {
   std::optional<std::uint64_t> count_notices() override {
     node_->collect_notices();
     return inbox_.count();
+  }
+  std::uint64_t count_arrived_notices() const override { return inbox_.count(); }
+  void wake_receiver() override {
+    const os::BlockedSignals blocked;
+    inbox_.put(engine::RingsHaveNews{});
+    node_->wake_helper();
   }
   void note_leaving(bool is_outsider) override {
     if (spare_notes_) spare_notes_->note_leaving();

@@ -34,6 +34,8 @@ class NodeClient {
   virtual std::unique_ptr<MailRings> open_mail_rings() = 0;               // Likewise.
   // The program has nothing to do until a notice comes, or until `latest`.
   virtual void help_until(Time /*latest*/) {}
+  // For another thread, which has put a notice in the inbox: has help_until() look there.
+  virtual void wake_helper() {}
   // Whether the node stands still until this rank next helps.
   virtual bool keeps_node() const { return false; }
   // The program has other things to do, though a call may be open.

@@ -111,6 +111,10 @@ class NodeLeader final : public NodeClient {
     }
   }
 
+  void wake_helper() override {
+    poller_.post([] {});
+  }
+
   bool keeps_node() const override { return keeps_node_; }
 
   void stop_helping() noexcept override {

@@ -20,10 +20,12 @@ class RankProcess::Line final : public client::Endpoint {
     }
     engine::Notice notice = std::move(process_.notices_.front());
     process_.notices_.pop_front();
+    ++taken_;
     const auto* const refused = std::get_if<engine::Refused>(&notice);
     if (refused && refused->was_not_needed) process_.was_not_needed_ = true;
     return notice;
   }
+  std::uint64_t count_arrived_notices() const override { return taken_ + process_.notices_.size(); }
   bool follows_input_copies() const override { return process_.slot_ == 0; }
   void zero(std::span<std::byte> bytes) override { process_.home_.zero(bytes); }
   std::shared_ptr<client::ResultView> open_result(std::uint64_t key, std::size_t size) override {
@@ -33,6 +35,7 @@ class RankProcess::Line final : public client::Endpoint {
 
  private:
   RankProcess& process_;
+  std::uint64_t taken_ = 0;
 };
 
 RankProcess::RankProcess(HostNode& home, Clock& clock, engine::Slot slot, Rank rank,

@@ -64,6 +64,10 @@ Outcome ReplayProgram::run() {
   if (world_.rejoined()) stage_.sleep(script_.newcomers_delay);
   for (;;) {
     Outcome outcome = recover();
+    if (overtaken_ && outcome.error() != Error::restore_needed) {
+      (void)overtaken_->finish().error();
+      overtaken_.reset();
+    }
     if (outcome) outcome = work();
     if (outcome) outcome = lines_.finished(model_.step, world_.finish());
     if (outcome.error() != Error::restore_needed) return outcome;
@@ -248,12 +252,16 @@ Outcome ReplayProgram::share_random_numbers() {
 
 // A timestep that is done again has the same tags, so a message of its earlier try would fit.
 Outcome ReplayProgram::trade(bool crosses_a_save) {
-  MessageTrade messages(
+  MessageTrade& messages = overtaken_.emplace(
       trader_, world_, "world", sim::scramble(model_.step, world_.size()),
       crosses_a_save ? MessageTrade::Kind::unreceived : MessageTrade::Kind::ordinary);
+  if (!crosses_a_save && model_.step % 2 == 1) {
+    if (Outcome met = lines_.computed(world_, model_.step, world_.barrier()); !met) return met;
+  }
   const Outcome save = crosses_a_save ? world_.save(state()) : Outcome();
   if (crosses_a_save && save) stage_.complain("a message has crossed a save");
   Outcome outcome = messages.finish();
+  overtaken_.reset();
   return save.error() == Error::none || save.error() == Error::refused ? outcome : save;
 }
 

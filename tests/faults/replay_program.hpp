@@ -70,6 +70,7 @@ class ReplayProgram {
   Stage& stage_;
   CheckpointLines lines_;
   Trader trader_;
+  std::optional<MessageTrade> overtaken_;  // By a death. Its requests stay open over the restore.
   Model model_;
   std::optional<Communicator> row_;
   std::optional<Communicator> team_;

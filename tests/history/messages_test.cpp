@@ -53,6 +53,10 @@ TEST(MessageHistory, ShowsEachBrokenPromise) {
        {{"r2 error=none message=s2 from=0 tag=5", "r2 error=none message=s1 from=0 tag=4"},
         {"r1 error=none message=s1 from=0 tag=4", "r1 error=none message=s2 from=0 tag=5"}}},
       {"crossed a change", {{"next=0", "next=3"}}},
+      {"succeeded after its life's end",
+       {{"settled rank=1 life=a id=r1",
+         "opened rank=1 life=a comm=pair roster=0-1 members=0-1 next=3 successes=0\n"
+         "settled rank=1 life=a id=r1"}}},
       {"never left", {{"parted rank=0", "# rank=0"}}},
       {"mismatch in place of s3",
        {{"error=refused message=s3 from=0 tag=6 bytes=99", "error=mismatch"}}},

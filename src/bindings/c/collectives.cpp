@@ -267,6 +267,17 @@ void gridcast_request_free(gridcast_request** request) {
   if (request != nullptr) delete std::exchange(*request, nullptr);
 }
 
+int gridcast_drop_if_overtaken(gridcast_request** request) try {
+  if (request == nullptr || *request == nullptr ||
+      !client::FortranAccess::is_of_ended_life((*request)->request.value())) {
+    return 0;
+  }
+  gridcast_request_free(request);
+  return 1;
+} catch (const std::exception&) {
+  return 0;
+}
+
 gridcast_status gridcast_barrier(gridcast_comm* comm) {
   return guarded([&] { return unwrap(comm).barrier(); });
 }

@@ -13,6 +13,9 @@ struct gridcast::client::FortranAccess {
     return communicator.run_with(call, may_be_packed);
   }
 
+  // Such a request may go out of scope.
+  static bool is_of_ended_life(Request& request) { return request.is_of_ended_life(); }
+
   // See bodies.cpp. Python's `with` ends a batch likewise.
   static bool is_failed_by(const Batch& batch, const Outcome& failure) {
     return batch.is_failed_by(failure);

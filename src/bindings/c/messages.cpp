@@ -71,11 +71,13 @@ gridcast_status gridcast_receive_with(gridcast_comm* comm, const gridcast_messag
                                       gridcast_request** request) {
   const auto call = [message] {
     const gridcast_message& given = *required(message, "the message");
-    ReceiveCall receive{.from = given.peer,
-                        .tags = {given.tag, given.ignored},
-                        .only_probes = (given.flags & GRIDCAST_ONLY_PROBES) != 0,
-                        .zero_copy = (given.flags & GRIDCAST_ZERO_COPY) != 0,
-                        .refusal = flaw_of(given, GRIDCAST_ONLY_PROBES | GRIDCAST_ZERO_COPY)};
+    ReceiveCall receive{
+        .from = given.peer,
+        .tags = {given.tag, given.ignored},
+        .only_probes = (given.flags & GRIDCAST_ONLY_PROBES) != 0,
+        .zero_copy = (given.flags & GRIDCAST_ZERO_COPY) != 0,
+        .refusal = flaw_of(given, GRIDCAST_ONLY_PROBES | GRIDCAST_ZERO_COPY | GRIDCAST_KEEPS_ROOM),
+        .keeps_room = (given.flags & GRIDCAST_KEEPS_ROOM) != 0};
     receive.room = bytes_of(given, receive.refusal);
     return receive;
   };

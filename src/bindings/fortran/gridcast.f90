@@ -288,9 +288,12 @@ contains
     is_cancelled = polled(request, c_cancel) /= 0
   end subroutine
 
+  ! One that a death has failed may be dropped, so that a routine can return at its first failure.
   impure elemental subroutine require_closed(request)
     type(gridcast_request), intent(inout) :: request
-    if (c_associated(request%handle)) call die_of_open_request()
+    if (.not. c_associated(request%handle)) return
+    if (is_stale(request%ticket, request%handle)) call die_of_open_request()
+    if (polled(request, c_drop_if_overtaken) == 0) call die_of_open_request()
   end subroutine
 
   subroutine wait(request, outcome)

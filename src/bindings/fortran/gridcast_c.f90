@@ -130,6 +130,7 @@ module gridcast_c
   procedure(count_of_comm), bind(c, name="gridcast_next_sequence") :: c_next_sequence
   procedure(count_of_comm), bind(c, name="gridcast_successes") :: c_successes
   procedure(of_request), bind(c, name="gridcast_wait") :: c_wait
+  procedure(of_request), bind(c, name="gridcast_drop_if_overtaken") :: c_drop_if_overtaken
   procedure(of_request), bind(c, name="gridcast_test") :: c_test
   procedure(opening), bind(c, name="gridcast_join") :: c_join
   procedure(opening), bind(c, name="gridcast_rejoin") :: c_rejoin

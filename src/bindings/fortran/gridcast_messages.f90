@@ -9,7 +9,7 @@ module gridcast_messages
   public :: post, c_cancel, only_probes
 
   integer, parameter, public :: gridcast_any_rank = -1, gridcast_any_tag = -1
-  integer(c_int), parameter :: uncopied = 1, only_probes = 8
+  integer(c_int), parameter :: uncopied = 1, only_probes = 8, keeps_room = 16
 
   type, bind(c) :: c_message
     type(c_ptr) :: data = c_null_ptr
@@ -64,6 +64,7 @@ contains
     if (what == gridcast_send) then
       status = c_send(comm, message, request)
     else
+      message%flags = ior(message%flags, keeps_room)
       status = c_receive(comm, message, request)
     end if
     if (allocated(flaw)) deallocate (flaw)  ! A jump out of a batch would leak it.

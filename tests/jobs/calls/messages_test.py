@@ -63,6 +63,18 @@ class Messages(SceneTest):
     def test_pass_a_receive_that_was_cancelled(self) -> None:
         self.play("cancels")
 
+    def test_are_cancelled_under_another_threads_wait(self) -> None:
+        self.play("listeners")
+
+    @unsanitized
+    def test_outlast_a_receive_that_has_no_memory_for_its_copy(self) -> None:
+        self.play("no_memory")
+
+    @unsanitized
+    def test_use_allocated_buffers_in_place(self) -> None:
+        for ranks in 3, 6:
+            self.assertEqual(self.assertEnds(self.start("allocated", *LAYOUTS[ranks])).count("passed."), ranks)
+
     def test_that_are_wrong_are_refused(self) -> None:
         self.play("mistakes")
 
@@ -133,6 +145,16 @@ class Messages(SceneTest):
         self.built("python")
         self.assertOutlivesADeath(sys.executable, SOURCE / "tests/jobs/python/sends_and_receives.py")
 
+    @unsanitized
+    def test_of_padded_records_have_the_arrays_own_bytes_in_python(self) -> None:
+        self.built("python")
+        self.assertEnds(self.launch("--grid", "1x2", "--", sys.executable, SOURCE / "tests/jobs/python/sends_records.py"))
+
+    @unsanitized
+    def test_may_be_cancelled_after_an_interrupted_wait_in_python(self) -> None:
+        self.built("python")
+        self.assertEnds(self.launch("--grid", "1x2", "--", sys.executable, SOURCE / "tests/jobs/python/times_a_receive_out.py"))
+
 
 @unsanitized
 class FortranMessages(FortranTest, SceneTest):
@@ -171,6 +193,13 @@ class WaitsForMessages(SceneTest):
         ranks.must_say([1], "holds.")
         ranks[0].signal(signal.SIGSTOP)
         self.assertTrue(ranks[2].says("the receive from rank 1 has no outcome here"), ranks.output())
+
+    def test_abandon_ends_another_threads_receive_under_a_leader_that_is_stopped(self) -> None:
+        ranks = self.ranks([self.program("messages"), "abandons"], "1x1", ranks_per_node=3).start()
+        ranks.must_say([1], "listens.")
+        ranks[0].signal(signal.SIGSTOP)
+        (self.folder / "go").touch()
+        self.assertTrue(ranks[1].says("the listener has ended."), ranks.output())
 
 
 class HeatExample(JobTest):

@@ -5,7 +5,7 @@ import string
 from typing import NamedTuple
 
 from fortran_harness import PROGRAMS, DoesNotCompile, FortranTest, compiler_is, shows_only_with
-from harness import CannotRun, known_issue, main
+from harness import CannotRun, known_issue, main, symptom
 
 # Each call, and what it must assign to its argument @.
 COPIES = {
@@ -39,6 +39,12 @@ deferred_length = known_issue(
             "`character(:), pointer :: names(:)`.",
     effect="The section has the wrong address, and the component the wrong length. The call moves the wrong strings.",
     way_round="Pass the whole array, or the pointer's target.")
+reads_other_parts = known_issue(
+    "compiler's bug",
+    trigger="gfortran is given `associate (a => view%salts)` for a pointer to a part, or in version 12 "
+            "`grid(salts=cells%salt)` for an allocatable component.",
+    effect="The program itself then reads other parts of `cells`, and gives a call those.",
+    way_round="Use `view%salts` itself, and assign to the component.")
 
 
 class Argument(NamedTuple):
@@ -190,6 +196,23 @@ class FortranArguments(FortranTest):
     @deferred_length
     def test_a_deferred_length_pointer_component_moves_its_strings(self) -> None:
         self.expect_a_broadcast(Argument("deferred%names", NAME, target="cells%name"))
+
+    def expect_the_salts(self, way: str) -> None:
+        for job in self.jobs(PROGRAMS / "misdescribed.f90", way, grid="1x1"):
+            alone, summed = re.findall(r"alone (\d+), summed (\d+)", self.assertEnds(job))[0]
+            self.assertEqual(summed, alone)
+            with symptom("'6'"):
+                self.assertEqual(summed, "6")
+
+    @shows_only_with("gfortran")
+    @reads_other_parts
+    def test_a_pointer_to_a_part_may_be_named_by_associate(self) -> None:
+        self.expect_the_salts("associate")
+
+    @shows_only_with("gfortran", newest=12)
+    @reads_other_parts
+    def test_a_part_may_be_given_to_a_constructor(self) -> None:
+        self.expect_the_salts("constructor")
 
 
 if __name__ == "__main__":

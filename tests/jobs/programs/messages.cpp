@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -12,60 +13,11 @@
 #include <random>
 #include <thread>
 
+#include "scenes.hpp"
+
 namespace {
 
-using namespace std::chrono_literals;
-using gridcast::any_rank;
-using gridcast::any_tag;
-using gridcast::Communicator;
-using gridcast::Error;
-using gridcast::Outcome;
-using gridcast::Rank;
-using gridcast::Request;
-using Words = std::vector<std::uint32_t>;
-
-constexpr std::size_t kLong = 300'000;
-
-void check(bool holds, int line = __builtin_LINE()) {
-  if (holds) return;
-  std::cerr << "the check in line " << line << " fails" << std::endl;
-  gridcast::abort(3);
-}
-
-const Outcome& expect(const Outcome& outcome, Error error = Error::none,
-                      int line = __builtin_LINE()) {
-  if (outcome.error() != error) std::cerr << outcome << '\n';
-  check(outcome.error() == error, line);
-  return outcome;
-}
-
-Words words(std::size_t count, std::uint32_t first) {
-  Words made(count);
-  std::iota(made.begin(), made.end(), first * 7919);
-  return made;
-}
-
-void send(Communicator& group, std::size_t count, std::uint32_t first, Rank to,
-          gridcast::Tag tag = 0, int line = __builtin_LINE()) {
-  const Words data = words(count, first);
-  expect(group.send(data, to, tag), Error::none, line);
-}
-
-gridcast::Tag receive(Communicator& group, std::size_t count, std::uint32_t first, Rank from,
-                      gridcast::Tags tags = 0, int line = __builtin_LINE()) {
-  Words room(count + 2, 5);
-  const Outcome outcome = expect(group.receive(room, from, tags), Error::none, line);
-  Words wanted = words(count, first);
-  wanted.insert(wanted.end(), {5, 5});
-  check(room == wanted && outcome.bytes() == 4 * count, line);
-  return outcome.tag();
-}
-
-void say(const std::string& line) { std::cout << line + '\n' << std::flush; }
-
-void await_file(const char* name) {
-  while (!std::filesystem::exists(name)) std::this_thread::sleep_for(10ms);
-}
+using namespace scenes;
 
 // Each rank sends every rank, itself too, the same list of sizes, which it then takes by wildcards.
 void all_to_all(Communicator& group, std::uint32_t round, std::size_t longest) {
@@ -501,6 +453,84 @@ void flood(Communicator& world, std::uint32_t count) {
   say("grew by " + std::to_string(peak_kilobytes() - before) + " KiB.");
 }
 
+long kilobytes_of(const std::string& key) {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != key;) continue;
+  long kilobytes = 0;
+  status >> kilobytes;
+  return kilobytes;
+}
+
+// Rank 1 has no memory for a request's copy, whether the message comes before it or after.
+void no_memory(Communicator& world) {
+  constexpr std::size_t kCount = 32 << 20;
+  Words data = words(world.rank() < 2 ? kCount : 0, world.rank() == 0 ? 1 : 0);
+  std::optional<Request> request;
+  if (world.rank() == 1) {
+    const rlim_t most = kilobytes_of("VmSize:") * 1024 + 2 * kCount;
+    const rlimit limit{most, RLIM_INFINITY};
+    check(::setrlimit(RLIMIT_AS, &limit) == 0);
+    request = world.start_receive(data, 0);
+  }
+  expect(world.barrier());
+  if (world.rank() == 0) expect(world.send(data, 1));
+  if (world.rank() != 1) return;
+  expect(request.value().wait_for(60s).value(), Error::refused);
+  expect(world.start_receive(data, 0).wait_for(60s).value(), Error::refused);
+  check(world.try_probe(0).has_value());
+  expect(world.receive(data, 0));
+  check(data.back() == 7919 + kCount - 1);
+}
+
+// The sender lets go of its buffer at once, which the message must keep.
+void allocated(Communicator& world) {
+  constexpr std::size_t kBytes = 64 << 20;
+  for (const Rank to : {1, world.size() - 1}) {
+    std::optional field = world.allocate<char>(kBytes);
+    std::ranges::fill(*field, world.rank() == 0 ? 1 : 0);
+    std::ofstream("/proc/self/clear_refs") << 5;  // It resets the peak.
+    const long before = kilobytes_of("VmHWM:");
+    std::optional<Request> request;
+    if (world.rank() == 0) request = world.start_send(*field, to), field.reset();
+    if (world.rank() == to) request = world.start_receive(*field, 0);
+    if (request) expect(request->wait_for(60s).value());
+    if (world.rank() == to) check(std::ranges::count(*field, 1) == kBytes);
+    if (request) check(kilobytes_of("VmHWM:") - before < long{kBytes / 2048});
+    expect(world.barrier());
+  }
+}
+
+// Each rank ends its listeners' waits, and nothing else wakes them.
+void listeners(Communicator& world) {
+  std::array<Words, 2> rooms = {Words(1), Words(1)};
+  std::array requests = {world.start_receive(rooms[0], world.rank()),
+                         world.start_receive(rooms[1], world.rank())};
+  std::vector<std::thread> threads;
+  for (Request& request : requests) {
+    threads.emplace_back([&request] { expect(request.wait(), Error::refused); });
+    std::this_thread::sleep_for(700ms);
+  }
+  for (const int at : {1, 0}) check(requests.at(at).cancel()), threads[at].join();
+  std::ofstream("ended-" + std::to_string(world.rank()));
+  for (const Rank rank : world.members()) await_file(("ended-" + std::to_string(rank)).c_str());
+  expect(world.barrier());
+  std::filesystem::remove("ended-" + std::to_string(world.rank()));
+}
+
+// Rank 1's listener is in a receive when the file `go` comes.
+void abandons(Communicator& world) {
+  expect(world.barrier());
+  if (world.rank() != 1) await_file("never");
+  Words room(1);
+  std::thread listener([&] { expect(world.receive(room, 2), Error::evicted); });
+  std::this_thread::sleep_for(700ms);
+  say("listens.");
+  await_file("go");
+  world.abandon();
+  listener.join();
+  say("the listener has ended.");
+}
+
 // All pass a token round, until rank 1 keeps it for as long as there is no file `go`.
 void token(Communicator& world) {
   const Rank next = (world.rank() + 1) % world.size();
@@ -542,6 +572,10 @@ int main(int argc, char** argv) {
       {"eviction", eviction},
       {"backlog", backlog},
       {"token", token},
+      {"no_memory", no_memory},
+      {"allocated", allocated},
+      {"listeners", listeners},
+      {"abandons", abandons},
       {"flood", [&](Communicator& world) { flood(world, std::stoul(argv[argc - 1])); }},
   };
   Communicator world = gridcast::join();

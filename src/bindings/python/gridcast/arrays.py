@@ -123,17 +123,17 @@ def packed(dtype):
                         "formats": [packed(dtype.fields[name][0]) for name in dtype.names]})
 
 
-def _fields(array):
+def fields(array):
     if not _has_fields(array.dtype):
         return [array]
-    return [field for name in array.dtype.names for field in _fields(array[name])]
+    return [field for name in array.dtype.names for field in fields(array[name])]
 
 
 def overlap(one, other):
     """Whether two contiguous arrays share a byte. The gaps between their fields are not theirs."""
     return numpy.may_share_memory(one, other) and any(
         numpy.shares_memory(mine, theirs)
-        for mine in _fields(one.reshape(-1)) for theirs in _fields(other.reshape(-1)))
+        for mine in fields(one.reshape(-1)) for theirs in fields(other.reshape(-1)))
 
 
 def signature(dtype):

@@ -109,8 +109,7 @@ class Call:
 
     def _attach(self, source, output):
         """Arrays with gaps between their fields are copied, and others are used where they lie."""
-        buffers = [it if arrays.packed(it.dtype) == it.dtype else it.astype(arrays.packed(it.dtype))
-                   for it in (source, output)]
+        buffers = self._stand_ins(source, output)
         copies = buffers[0] is not source or buffers[1] is not output
         # The library makes this check itself, but cannot see through copies.
         for weak in (_open_calls if copies else _open_copies).copy():
@@ -120,6 +119,14 @@ class Call:
         self.in_place = copies and arrays.overlap(source, output)
         self.source, self.target, self.output = *buffers, output
 
+    def _stand_ins(self, source: Any, output: Any) -> list[Any]:
+        return [it if arrays.packed(it.dtype) == it.dtype else it.astype(arrays.packed(it.dtype))
+                for it in (source, output)]
+
+    def _write_output(self, outcome: Any) -> None:
+        if outcome or not self.in_place:
+            self.output[...] = self.target
+
     def stay_open(self):
         _open_calls.add(weakref.ref(self, _open_calls.discard))
         if self.target is not self.output:
@@ -127,8 +134,8 @@ class Call:
 
     def finish(self, outcome):
         """Writes the output, if the library had only a copy of it."""
-        if self.target is not self.output and (outcome or not self.in_place):
-            self.output[...] = self.target
+        if self.target is not self.output:
+            self._write_output(outcome)
         self.target = self.output
         for calls in _open_calls, _open_copies:
             if calls:

@@ -70,6 +70,7 @@ class Request:
         """Ends a receive or a probe that no message has matched. For any other request it gives False."""
         is_cancelled = bool(self._native.cancel())
         if is_cancelled:
+            self._lost_with = None
             self._call.finish(self._native.wait())
         return is_cancelled
 

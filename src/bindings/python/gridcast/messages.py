@@ -42,6 +42,15 @@ class Message(Call):
         self.ignored = _ALL_BITS if tag is None else _bits(ignored, "`ignored`")
         self.tag = 0 if tag is None else _bits(tag, "a tag")
 
+    def _stand_ins(self, source: Any, output: Any) -> list[Any]:
+        """A message is the array's own bytes, gaps and all. But a receive may not write its array's gaps."""
+        return [source, output if arrays.packed(output.dtype) == output.dtype else output.copy()]
+
+    def _write_output(self, outcome: Any) -> None:
+        if outcome:
+            for field, received in zip(arrays.fields(self.output), arrays.fields(self.target)):
+                field[...] = received
+
     def run_on(self, native: Any) -> Any:
         return self.start_on(native).wait_or_abandon()
 
