@@ -99,6 +99,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Fewer forced saves, and going home in the slack](decisions/fewer-forced-saves.md)
 - [Replaying batches](decisions/replayed-batches.md)
 - [Messages between ranks](decisions/messages.md)
+- [A message belongs to one life of its communicator](decisions/one-life-for-a-message.md)
 - [A message spoils a record only until the next save](decisions/messages-and-replays.md)
 
 ### Transport and the emulator
@@ -222,6 +223,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A check of moves home, near partners and saves in pieces](measurements/a-check-of-moves-home-and-pieces.md)
 - [A check of digests, bundles and moves](measurements/a-check-of-digests-bundles-and-moves.md)
 - [Verdicts on the promises, after the rules were rebuilt](measurements/verdicts-on-the-rules.md)
+- [Verdicts on the known issues of calls, messages and requests](measurements/verdicts-on-known-messages.md)
 - [Verdicts on replay and messages](measurements/verdicts-on-replay-and-messages.md)
 - [Verdicts on replayed batches and shared buffers](measurements/verdicts-on-replayed-batches-and-shared-buffers.md)
 - [Ten deaths and their repairs on `a3857bd4`](measurements/ten-deaths-and-repairs.md)

@@ -32,6 +32,12 @@ A second look weighed two more, and built neither:
 | The restore takes the request's place, so the late wait gives the restore's success, with `saved()` false | The job would live. But a program that then removes its older inputs would trust a checkpoint that does not exist, so a loud failure would become a silent one. |
 | End the newcomers whose call meets such a restore | The two kinds do become one, since a new process holds no request. It costs a spare, and a majority if most survivors had waited in time. |
 
+A third attempt came with [one life for a message](../decisions/one-life-for-a-message.md). A rank that answers a late `restore_needed` with `restore()` now sends all back, at most eight times between two saves.
+That mends every program in which the others hold no request over that second restore, such as one whose rank 0 alone keeps a receive open. With a save it goes as above, since all ranks start one.
+The roles swap until the count is used up, and all then get `mismatch`. That the request "may be dropped" does not help, since the program has not dropped it.
+
+One design would work: the survivors record all results until their late wait, and then repeat those calls alone, as a replay does. It needs a program that repeats itself, which this one has not declared.
+
 ## Test
 
 `jobs.ALateWaitForASave.does_not_lose_the_job`, a known issue.
