@@ -1,10 +1,12 @@
 // Plain MPI programs for side_roads_test.py. They lead into code that a host runs only over
 // libfabric, and each checks its own values: side_road_scenes NAME
 #include <malloc.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <csignal>
 #include <map>
 #include <numeric>
 #include <span>
@@ -204,6 +206,148 @@ void transposes() {
   check(picked(theirs, 1, 8, 8 * next) == picked(values_of(next, 8 * size), 1, 8, 8 * rank));
 }
 
+// Each sender has used up all that may be buffered, by the time that the others come.
+void meet_behind_open_sends() {
+  constexpr int kSends = 300;
+  constexpr int kCount = 16 << 10;
+  const Ints block = values_of(0, kCount);
+  std::vector<MPI_Request> sends(rank == 0 ? kSends : 0);
+  for (MPI_Request& send : sends)
+    MPI_Isend(block.data(), kCount, MPI_INT, previous, 0, MPI_COMM_WORLD, &send);
+  int word = 0;
+  if (rank == 0) MPI_Recv(&word, 1, MPI_INT, next, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  if (previous == 0) std::this_thread::sleep_for(1s);
+  if (previous == 0) MPI_Ssend(&word, 1, MPI_INT, 0, 1, MPI_COMM_WORLD);
+  MPI_Barrier(MPI_COMM_WORLD);
+  for (int left = next == 0 ? kSends : 0; left > 0; --left)
+    check(receive_whatever_comes(0, 0) == block);
+  MPI_Waitall(static_cast<int>(sends.size()), sends.data(), MPI_STATUSES_IGNORE);
+}
+
+void check_sum(MPI_Comm comm, int count) {
+  int members = 0;
+  int place = 0;
+  MPI_Comm_size(comm, &members);
+  MPI_Comm_rank(comm, &place);
+  Ints expected(count);
+  for (int member = 0; member < members; ++member)
+    std::ranges::transform(expected, values_of(member, count), expected.begin(), std::bit_xor());
+  Ints values = values_of(place, count);
+  MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_INT, MPI_BXOR, comm);
+  check(values == expected);
+}
+
+void sums_beside_idup() {
+  for (int round = 0; round < 20; ++round) {
+    MPI_Comm parent = MPI_COMM_NULL;
+    MPI_Comm child = MPI_COMM_NULL;
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Comm_dup(MPI_COMM_WORLD, &parent);
+    MPI_Comm_idup(parent, &child, &request);
+    check_sum(parent, 1);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);  // NOLINT(clang-analyzer-optin.mpi.MPI-Checker)
+    check_sum(child, 1);
+    MPI_Comm_free(&child);
+    MPI_Comm_free(&parent);
+  }
+}
+
+// On the first so many ranks, backwards, so that nodes and their shares come in all numbers.
+void sums_on_uneven_nodes() {
+  for (int members = 1; members <= size; ++members) {
+    MPI_Comm some = MPI_COMM_NULL;
+    MPI_Comm_split(MPI_COMM_WORLD, rank < members ? 0 : MPI_UNDEFINED, -rank, &some);
+    if (some == MPI_COMM_NULL) continue;
+    for (const int count : {1, 7, 4096, 20'001}) check_sum(some, count);
+    struct {
+      double value;
+      int owner;
+    } mine{-std::abs(rank - members / 2) * 1.0, rank}, best{};
+    MPI_Allreduce(&mine, &best, 1, MPI_DOUBLE_INT, MPI_MAXLOC, some);
+    check(best.value == 0 && best.owner == members / 2);
+    MPI_Comm_free(&some);
+  }
+}
+
+void threads_sum_on_their_own_communicators() {
+  std::vector<std::jthread> threads;
+  for (const int count : {1, 2, 3, 5000}) {
+    MPI_Comm own = MPI_COMM_NULL;
+    MPI_Comm_dup(MPI_COMM_WORLD, &own);
+    threads.emplace_back([=] {
+      for (int round = 0; round < 30; ++round) check_sum(own, count);
+    });
+  }
+}
+
+// Open MPI reorders ranks that have a core each.
+void reordered_graph() {
+  cpu_set_t cores;
+  ::sched_getaffinity(0, sizeof cores, &cores);
+  int core = 0;
+  for (int skipped = rank % CPU_COUNT(&cores); !CPU_ISSET(core, &cores) || skipped-- > 0;) ++core;
+  CPU_ZERO(&cores);
+  CPU_SET(core, &cores);
+  ::sched_setaffinity(0, sizeof cores, &cores);
+  const int one = 1;
+  MPI_Comm ring = MPI_COMM_NULL;
+  MPI_Dist_graph_create(MPI_COMM_WORLD, 1, &rank, &one, &next, &one, MPI_INFO_NULL, 1, &ring);
+  check_sum(ring, 1);
+}
+
+// The host gives the same request to the next receive, whose cancel must still succeed.
+void cancelled_matched_receive() {
+  const auto cancel = [](MPI_Request& request) {
+    MPI_Status status;
+    int is_cancelled = 0;
+    MPI_Cancel(&request);
+    MPI_Wait(&request, &status);
+    MPI_Test_cancelled(&status, &is_cancelled);
+    return is_cancelled != 0;
+  };
+  int value = 0;
+  MPI_Message message = MPI_MESSAGE_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Send(&rank, 1, MPI_INT, next, 0, MPI_COMM_WORLD);
+  MPI_Mprobe(previous, 0, MPI_COMM_WORLD, &message, MPI_STATUS_IGNORE);
+  MPI_Imrecv(&value, 1, MPI_INT, &message, &request);
+  check(!cancel(request) && value == previous);
+  MPI_Irecv(&value, 1, MPI_INT, previous, 1, MPI_COMM_WORLD, &request);
+  check(cancel(request));  // NOLINT(clang-analyzer-optin.mpi.MPI-Checker)
+}
+
+void truncated_synchronous_sends() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  for (const int count : {8, 100'000}) {
+    Ints values(count);
+    if (rank == 0)
+      check(MPI_Ssend(values.data(), count, MPI_INT, 1, 0, MPI_COMM_WORLD) == MPI_SUCCESS);
+    if (rank != 1) continue;
+    check(MPI_Recv(values.data(), 4, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD,
+                   MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  }
+}
+
+void spawn() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm others = MPI_COMM_WORLD;
+  check(MPI_Comm_spawn("true", MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &others,
+                       MPI_ERRCODES_IGNORE) != MPI_SUCCESS);
+  check(others == MPI_COMM_NULL);
+  check(MPI_Comm_connect("nowhere", MPI_INFO_NULL, 0, MPI_COMM_WORLD, &others) != MPI_SUCCESS);
+  check_sum(MPI_COMM_WORLD, 1);
+}
+
+// As a model that saves on SIGTERM.
+void go_on_after(void (*fail)()) {
+  std::signal(SIGTERM, SIG_IGN);
+  if (rank == 0) {
+    fail();
+    say("has run on.");
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -213,7 +357,18 @@ int main(int argc, char** argv) {
       {"threads_restart_sends", threads_restart_sends},
       {"long_get_accumulates", long_get_accumulates},
       {"send_beside_a_nonblocking_sum", send_beside_a_nonblocking_sum},
-      {"transposes", transposes}};
+      {"transposes", transposes},
+      {"meet_behind_open_sends", meet_behind_open_sends},
+      {"sums_beside_idup", sums_beside_idup},
+      {"sums_on_uneven_nodes", sums_on_uneven_nodes},
+      {"threads_sum_on_their_own_communicators", threads_sum_on_their_own_communicators},
+      {"reordered_graph", reordered_graph},
+      {"cancelled_matched_receive", cancelled_matched_receive},
+      {"truncated_synchronous_sends", truncated_synchronous_sends},
+      {"abort", [] { go_on_after([] { MPI_Abort(MPI_COMM_WORLD, 7); }); }},
+      {"fatal_error",
+       [] { go_on_after([] { MPI_Comm_call_errhandler(MPI_COMM_WORLD, MPI_ERR_OTHER); }); }},
+      {"spawn", spawn}};
   const std::string name = argv[1];
   int level = name.starts_with("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
   MPI_Init_thread(&argc, &argv, level, &level);

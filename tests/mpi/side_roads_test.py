@@ -27,6 +27,38 @@ class SideRoads(ProviderTest):
     def test_a_transpose_of_subarrays_leaks_no_memory(self) -> None:
         self.play("transposes", flags=SQUARE)
 
+    def test_a_barrier_and_a_synchronous_send_end_behind_open_sends(self) -> None:
+        self.play("meet_behind_open_sends", flags=SQUARE)
+
+    def test_a_first_short_sum_ends_beside_comm_idup(self) -> None:
+        self.play("sums_beside_idup")
+
+    def test_short_sums_are_right_on_any_number_of_nodes_and_ranks(self) -> None:
+        self.play("sums_on_uneven_nodes", flags=("--grid", "1x5", "--ranks-per-node", 3))
+
+    def test_threads_make_short_sums_on_communicators_of_the_same_ranks(self) -> None:
+        self.play("threads_sum_on_their_own_communicators")
+
+    def test_a_graph_may_be_reordered_on_several_machines(self) -> None:
+        scenes = self.scenes()
+        jobs = [self.run_mpi(scenes, "reordered_graph", flags=(*SQUARE, *self.cluster(at, 4))) for at in range(4)]
+        for job in jobs:
+            self.assertIn("finalized.", self.assertEnds(job))
+
+    def test_the_cancel_of_a_matched_receive_fails(self) -> None:
+        self.play("cancelled_matched_receive", flags=PAIR)
+
+    def test_a_synchronous_send_that_is_cut_off_ends(self) -> None:
+        self.play("truncated_synchronous_sends", flags=PAIR)
+
+    def test_a_spawn_and_a_connection_fail_on_every_rank(self) -> None:
+        self.play("spawn", flags=SQUARE)
+
+    def test_a_rank_does_not_run_on_after_an_abort_or_a_fatal_error(self) -> None:
+        scenes = self.scenes()
+        self.assertNotIn("has run on", self.assertEnds(self.run_mpi(scenes, "abort", flags=PAIR), 7))
+        self.assertNotIn("has run on", self.failure_of(self.run_mpi(scenes, "fatal_error", flags=PAIR)))
+
 
 if __name__ == "__main__":
     main()

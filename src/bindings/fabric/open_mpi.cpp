@@ -47,11 +47,13 @@ bool host_needs_remote_memory() {
   return host_is_open_mpi() && !host_version_starts_with("Open MPI v4.");
 }
 
-std::optional<Tag> forgotten_acknowledgement(Tag tag) {
+std::optional<Tag> forgotten_acknowledgement(Tag tag, bool is_claimed, bool is_cut_off) {
   // Its tags have these bits where a provider has remote data (mtl_ofi_types.h).
   constexpr Tag kSynchronous = Tag{1} << 32U;
   constexpr Tag kAcknowledgement = Tag{1} << 33U;
-  static const bool forgets = host_version_starts_with("Open MPI v4.");
+  static const bool is_open_mpi = host_is_open_mpi();
+  static const bool is_4 = host_version_starts_with("Open MPI v4.");
+  const bool forgets = (is_open_mpi && is_cut_off) || (is_4 && is_claimed);
   if (!forgets || (tag & kSynchronous) == 0) return std::nullopt;
   return (tag | kAcknowledgement) & ~kSynchronous;
 }

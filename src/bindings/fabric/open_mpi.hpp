@@ -12,9 +12,9 @@ void require_drop_in_for(std::string_view call);
 // The other hosts make their one-sided calls of messages.
 bool host_needs_remote_memory();
 
-// Open MPI's receiver answers an MPI_Ssend with an empty message. Before version 5 it forgets to if
-// the receive is an MPI_Mrecv, and the sender hangs, over any provider. For a claimed message with
-// this tag, this gives the tag of the answer that is missing.
-std::optional<Tag> forgotten_acknowledgement(Tag tag);
+// Open MPI's receiver answers an MPI_Ssend with an empty message. It forgets to if the message is
+// cut off, and before version 5 if the receive is an MPI_Mrecv. The sender then hangs, over any
+// provider. For a message with this tag, this gives the tag of the answer that is missing.
+std::optional<Tag> forgotten_acknowledgement(Tag tag, bool is_claimed, bool is_cut_off);
 
 }  // namespace gridcast::ofi

@@ -53,7 +53,6 @@ void Transfers::close(Open& open) {
 ssize_t Transfers::send(const Posting& posting) {
   const std::size_t size = posting.buffer.size();
   const bool is_injected = (posting.flags & FI_INJECT) != 0;
-  if (is_injected && released_bytes_ >= kMostReleased) return -FI_EAGAIN;
   Open& send = open(posting, FI_SEND);
   send.is_short = is_injected || size <= kLongestShort;
   short_sends_ += send.is_short ? 1 : 0;
@@ -125,7 +124,6 @@ bool Transfers::peek(const Posting& posting, std::chrono::nanoseconds timeout) {
   if ((posting.flags & FI_CLAIM) == 0) return true;
   Open& claim = open(posting, FI_RECV);
   claims_[posting.context] = &claim;
-  claim.sender = found->peer();
   claim.held = std::make_unique_for_overwrite<std::byte[]>(found->bytes());
   start_receive(claim, tagged_, {claim.held.get(), found->bytes()}, found->peer(), found->tag());
   return true;
@@ -146,8 +144,6 @@ void Transfers::deliver_claimed(Open& claim) {
   claim.room = to.buffer.size();
   claim.is_reported = (to.flags & FI_COMPLETION) != 0;
   std::copy_n(claim.held.get(), std::min(message.len, claim.room), to.buffer.data());
-  if (const std::optional<Tag> answer = forgotten_acknowledgement(message.tag))
-    send({.peer = static_cast<fi_addr_t>(claim.sender), .tags = *answer, .flags = FI_TAGGED});
   report(claim, message.len);
   close(claim);
 }
@@ -187,6 +183,7 @@ void Transfers::on_ended(void* label) {
     if (!is_too_long) require_success(outcome);
     describe(open.completion.entry, outcome);
     open.has_ended = true;
+    open.sender = outcome.peer();
     if (open.held) return open.claimant ? deliver_claimed(open) : void();
     if (open.is_untagged_receive) is_receiving_untagged_ = false;
     report(open, outcome.bytes());
@@ -201,6 +198,10 @@ void Transfers::report(Open& receive, std::size_t bytes) {
     completion.cut_off = bytes - receive.room;
     completion.entry.len = receive.room;
   }
+  const bool is_claimed = receive.held != nullptr;
+  if (const auto answer =
+          forgotten_acknowledgement(completion.entry.tag, is_claimed, completion.error != 0))
+    send({.peer = static_cast<fi_addr_t>(receive.sender), .tags = *answer, .flags = FI_TAGGED});
   if (receive.is_reported || completion.error != 0) completions_.add(completion);
 }
 

@@ -6,7 +6,8 @@
 // Short sends. MPI lets a send wait for its receive, but many programs count on short ones not to.
 // So one that Gridcast keeps open for lack of credit is *released* once the host has had to wait:
 // the host is told that it is complete, and it goes on from a copy. Those take kMostReleased at
-// most.
+// most. The hosts inject only empty messages, such as a barrier's or an answer to MPI_Ssend. Those
+// are never refused, since the others may leave only after them.
 #pragma once
 
 #include <rdma/fabric.h>
@@ -68,10 +69,10 @@ class Transfers {
     bool is_short = false;  // A send that has not been released yet, but may be.
     std::size_t cost = 0;   // Of one that has.
     bool is_untagged_receive = false;
+    Rank sender = 0;
     // Of a claimed message, which is received into `held` until the host says where it belongs.
     std::unique_ptr<std::byte[]> held;
     std::optional<Posting> claimant;
-    Rank sender = 0;
     bool has_ended = false;
   };
 

@@ -196,6 +196,11 @@ std::span<const Row> table() {
 
 bool is_predefined(MPI_Op op) { return number_of(op).has_value(); }
 
+bool has_operation(MPI_Datatype type, MPI_Op op) {
+  const auto row = std::ranges::find(table(), type, &Row::element);
+  return type != MPI_DATATYPE_NULL && row != table().end() && row->find(op).has_value();
+}
+
 // Even a maximum of floats depends on the order, if it meets a NaN or zeros of both signs. And the
 // hosts have flaws: Open MPI 4.1 saturates sums of short integers, and it and MPICH 4.0 may compare
 // unsigned ones as signed. Open MPI compares offsets as unsigned.

@@ -7,6 +7,8 @@
 namespace gridcast::mpi {
 
 bool is_predefined(MPI_Op op);
+// Whether this is a predefined type on which MPI defines this predefined operation.
+bool has_operation(MPI_Datatype type, MPI_Op op);
 // Whether a reduction has the same bits in any order, and in either library.
 bool is_exact(MPI_Op op, const Datatype& type);
 // Names a predefined type, alike for those that C++ does not tell apart, such as MPI_INT and

@@ -1,5 +1,7 @@
 // Short sums and barriers over the provider, in two levels: a node's ranks reduce to their first,
-// the first ones sum among themselves, and each tells its node. The host does all three.
+// the first ones sum among themselves, and each tells its node. The host carries the messages, on
+// one communicator of the drop-in's. A new communicator would need a collective that the program's
+// open ones can block, and MPICH has room for only about 2,000.
 //
 // The host's own algorithms know nothing of nodes, so each of a node's ranks would cross each link.
 // A taken call would cross it twice, since it also commits. journal/decisions/provider.md has
@@ -16,19 +18,23 @@ class ByNode {
   // Whether there is anything to gain. It is the same on all of its ranks.
   static bool suits(const RankSpread& footprint, int ranks);
 
-  // Collective over `comm`.
-  explicit ByNode(MPI_Comm comm);
-  ByNode(const ByNode&) = delete;
-  ~ByNode();
+  // `id` is the twin's, and `members` are ranks of the world.
+  ByNode(std::uint64_t id, const std::vector<int>& members);
 
-  // These return the host's code, and call no error handler.
-  int allreduce(const void* mine, void* total, int count, MPI_Datatype type, MPI_Op op);
-  int barrier();
+  // For a predefined type that has this operation. They return an error code, and call no handler.
+  int allreduce(const void* mine, void* total, int count, MPI_Datatype type, MPI_Op op) const;
+  int barrier() const;
 
  private:
-  int code_ = MPI_SUCCESS;  // Of making these.
-  MPI_Comm node_ = MPI_COMM_NULL;
-  MPI_Comm firsts_ = MPI_COMM_NULL;  // Null on the other ranks.
+  struct Level {
+    std::vector<int> ranks;
+    int place = 0;  // This rank's among them.
+  };
+  class Sum;
+
+  std::uint64_t id_;
+  Level node_;
+  Level firsts_;  // Only a node's first has a place there.
 };
 
 }  // namespace gridcast::mpi

@@ -78,9 +78,11 @@ std::optional<int> run_by_node(const Offer& offer, Twin& twin, const void* mine,
                                std::integral auto count, MPI_Datatype type, MPI_Op op) {
   constexpr std::size_t kLongest = 256 << 10;
   const bool suits = rule().is_over_provider() && offer.collective == Collective::allreduce &&
-                     is_predefined(op) && bytes_in(count, type) < kLongest;
+                     count > 0 && bytes_in(count, type) < kLongest;
   ByNode* const by_node = suits ? twin.by_node() : nullptr;
-  if (by_node == nullptr) return std::nullopt;
+  // The host complains of wrong arguments.
+  const bool has_buffers = mine != nullptr && total != nullptr && total != MPI_IN_PLACE;
+  if (by_node == nullptr || !has_buffers || !has_operation(type, op)) return std::nullopt;
   return by_node->allreduce(mine, total, static_cast<int>(count), type, op);
 }
 

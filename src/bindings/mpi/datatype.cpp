@@ -69,8 +69,6 @@ std::size_t bytes_in(MPI_Count count, MPI_Datatype type) {
   return std::size_t(count) * std::size_t(size);
 }
 
-bool is_predefined_type(MPI_Datatype type) { return Envelope(type).predefined(); }
-
 Datatype::Datatype(MPI_Datatype type) : handle(type) {
   require(type != MPI_DATATYPE_NULL && type != MPI_Datatype{}, "a datatype is null");
   MPI_Count lower_bound = 0;

@@ -10,8 +10,6 @@ namespace gridcast::mpi {
 // Packed. 0 for arguments that are wrong, which are then somebody else's to complain of.
 std::size_t bytes_in(MPI_Count count, MPI_Datatype type);
 
-bool is_predefined_type(MPI_Datatype type);
-
 struct Datatype {
   explicit Datatype(MPI_Datatype type);
 

@@ -114,7 +114,8 @@ int copy_attribute(MPI_Comm /*comm*/, int /*keyval*/, void* /*state*/, void* val
 }
 
 // The drop-in's own duplicates, which are first used in MPI_Init if they ever are. The world's is
-// made only for a summary or a split node, since that sends messages (see launcher_exchange.hpp).
+// made only for a summary, a split node or ByNode, since that sends messages (see
+// launcher_exchange.hpp).
 MPI_Comm private_world();
 MPI_Comm private_self();
 

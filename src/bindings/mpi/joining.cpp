@@ -114,7 +114,7 @@ bool spawned() {
   fmt::print(stderr, "gridcast: {}\n", reason);
   // MPICH's launcher drops what it has not forwarded yet when it is told to abort.
   std::this_thread::sleep_for(std::chrono::milliseconds(500));
-  GRIDCAST_HOST(Abort)(MPI_COMM_WORLD, kBadInput);
+  PMPI_Abort(MPI_COMM_WORLD, kBadInput);
   std::_Exit(kBadInput);
 }
 
@@ -133,7 +133,7 @@ void share_providers_node(Communicator& world) {
   share_node_of(world);
   private_self();
   mend_sends();
-  if (settings.summary) private_world();
+  if (settings.summary || settings.grid.ranks_per_node > 1) private_world();
   open_twins();
   if (settings.summary) start_counting();
 }

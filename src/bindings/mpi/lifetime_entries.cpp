@@ -1,5 +1,6 @@
 // MPI_Init and MPI_Finalize, where a rank joins Gridcast and leaves it.
 #include <fmt/format.h>
+#include <sysexits.h>
 
 #include <cstdlib>
 #include <mutex>
@@ -105,6 +106,13 @@ GRIDCAST_ENTRY(Finalize)() {
   is_finalized = true;
   leave_if_nothing_is_open();
   return code;
+}
+
+// MPICH 5 only tells its launcher, and returns. So --mpi has it call abort() instead, which would
+// lose this code. 69 is the provider's own.
+GRIDCAST_ENTRY(Abort)(MPI_Comm comm, int code) {
+  if (kForOpenMpi || !is_meant_for_provider()) return GRIDCAST_HOST(Abort)(comm, code);
+  gridcast::abort(static_cast<unsigned char>(code) == EX_UNAVAILABLE ? 1 : code);
 }
 
 #if MPI_VERSION >= 4

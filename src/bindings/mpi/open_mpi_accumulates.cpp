@@ -46,7 +46,8 @@ class Piece {
 bool host_may_mistake(Array origin, Array result, Array target, int rank, MPI_Op op) {
   if (!is_open_mpi_4_over_provider() || rank == MPI_PROC_NULL) return false;
   const std::size_t bytes = bytes_in(target.count, target.type);
-  return bytes > 0 && !Datatype(target.type).dense() && !is_predefined_type(target.type) &&
+  return bytes > 0 && !Datatype(target.type).dense() &&
+         Datatype(target.type).element() != target.type &&
          Datatype(target.type).element() != MPI_DATATYPE_NULL &&
          bytes_in(result.count, result.type) >= bytes &&
          (op == MPI_NO_OP || bytes_in(origin.count, origin.type) <= bytes);

@@ -27,7 +27,7 @@ void for_each_stretch(std::size_t count, MPI_Datatype type,
   const std::scoped_lock lock(mutex);
   kept<Prepare, "opal_convertor_prepare_for_send">()(convertor, type, count, nullptr);
   for (bool is_last = false; !is_last;) {
-    std::array<iovec, 64> stretches{};
+    std::array<iovec, 16> stretches{};
     std::uint32_t found = stretches.size();
     std::size_t bytes = 0;
     is_last =

@@ -2,10 +2,12 @@
 #include <atomic>
 #include <climits>
 #include <map>
+#include <memory>
 #include <mutex>
+#include <span>
 #include <utility>
 
-#include "buffer.hpp"
+#include "datatype.hpp"
 #include "open_mpi_flaws.hpp"
 #include "open_mpi_layouts.hpp"
 #include "over_provider.hpp"
@@ -34,26 +36,30 @@ void await_other_threads() {
   if (hosts_own.send != nullptr) provided_rank()->await_handlers(poll_host);
 }
 
-// If the data is one stretch of memory, it is sent as bytes.
+// The data's bytes, if they are one stretch of memory. The host's own collectives send datatypes
+// that have no envelope, so Datatype would not do.
+std::optional<std::span<const std::byte>> only_stretch(const void* data, std::size_t count,
+                                                       MPI_Datatype type) {
+  std::optional<MPI_Aint> first;
+  std::size_t bytes = 0;
+  bool is_one = true;
+  for_each_stretch(count, type, [&](MPI_Aint offset, std::size_t more) {
+    if (!first) first = offset;
+    is_one = offset == *first + static_cast<MPI_Aint>(std::exchange(bytes, bytes + more));
+    return is_one;
+  });
+  if (!is_one) return std::nullopt;
+  const MPI_Aint start = reinterpret_cast<MPI_Aint>(data) + first.value_or(0);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): `data` may be MPI_BOTTOM.
+  return std::span(reinterpret_cast<const std::byte*>(start), bytes);
+}
+
 int make_request(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
                  MPI_Comm comm, MPI_Request* request) {
-  MPI_Aint first = 0;
-  MPI_Aint span = 0;
-  GRIDCAST_HOST(Type_get_true_extent)(type, &first, &span);
-  const std::size_t bytes = first == 0 ? 0 : bytes_in(static_cast<MPI_Count>(count), type);
-  MPI_Aint end = first;
-  if (bytes > 0) {
-    for_each_stretch(count, type, [&](MPI_Aint offset, std::size_t more) {
-      if (offset != end) return false;
-      end += static_cast<MPI_Aint>(more);
-      return true;
-    });
-  }
-  if (bytes == 0 || std::cmp_not_equal(end - first, bytes))
-    return hosts_own.make_request(data, count, type, to, tag, mode, comm, request);
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): `data` may be MPI_BOTTOM.
-  const auto* const start = reinterpret_cast<const void*>(reinterpret_cast<MPI_Aint>(data) + first);
-  return hosts_own.make_request(start, bytes, MPI_BYTE, to, tag, mode, comm, request);
+  const auto bytes = only_stretch(data, count, type);
+  return bytes ? hosts_own.make_request(bytes->data(), bytes->size(), MPI_BYTE, to, tag, mode, comm,
+                                        request)
+               : hosts_own.make_request(data, count, type, to, tag, mode, comm, request);
 }
 
 int start_and_wait(const void* data, std::size_t count, MPI_Datatype type, int to, int tag,
@@ -74,19 +80,17 @@ int send(const void* data, std::size_t count, MPI_Datatype type, int to, int tag
   GRIDCAST_HOST(Finalized)(&is_finalized);
   if (mode == kBuffered || is_finalized != 0)
     return hosts_own.send(data, count, type, to, tag, mode, comm);
-  const std::size_t bytes = bytes_in(static_cast<MPI_Count>(count), type);
-  // Packing more would take a send.
-  if (bytes > INT_MAX || is_predefined_type(type))
-    return start_and_wait(data, count, type, to, tag, mode, comm);
-  PackedBuffer packed;
-  std::span<const std::byte> contents;
-  try {
-    packed = PackedBuffer(data, static_cast<MPI_Count>(count), type);
-    contents = packed.read();
-  } catch (const std::exception&) {
-    return start_and_wait(data, count, type, to, tag, mode, comm);
-  }
-  return start_and_wait(contents.data(), contents.size(), MPI_BYTE, to, tag, mode, comm);
+  if (!is_open_mpi_4_over_provider()) return start_and_wait(data, count, type, to, tag, mode, comm);
+  if (const auto bytes = only_stretch(data, count, type))
+    return start_and_wait(bytes->data(), bytes->size(), MPI_BYTE, to, tag, mode, comm);
+  const std::size_t size = bytes_in(static_cast<MPI_Count>(count), type);
+  const std::unique_ptr<std::byte[]> packed(size <= INT_MAX ? new (std::nothrow) std::byte[size]
+                                                            : nullptr);
+  int filled = 0;
+  if (packed && GRIDCAST_HOST(Pack)(data, int(count), type, packed.get(), int(size), &filled,
+                                    private_self()) == MPI_SUCCESS)
+    return start_and_wait(packed.get(), size, MPI_BYTE, to, tag, mode, comm);
+  return start_and_wait(data, count, type, to, tag, mode, comm);
 }
 
 #ifdef OPEN_MPI

@@ -66,10 +66,10 @@ WAITS(Recv,
       (void* room, int count, MPI_Datatype type, int from, int tag, MPI_Comm comm,
        MPI_Status* status),
       room, count, type, from, tag, comm, status)
-WAITS(Irecv,
-      (void* room, int count, MPI_Datatype type, int from, int tag, MPI_Comm comm,
-       MPI_Request* request),
-      room, count, type, from, tag, comm, request)
+SUMMARIZED_CALL(start_receive, kPointToPoint, Irecv, 0, MPI_BYTE,
+                (void* room, int count, MPI_Datatype type, int from, int tag, MPI_Comm comm,
+                 MPI_Request* request),
+                room, count, type, from, tag, comm, request)
 WAITS(Probe, (int from, int tag, MPI_Comm comm, MPI_Status* status), from, tag, comm, status)
 WAITS(Iprobe, (int from, int tag, MPI_Comm comm, int* found, MPI_Status* status), from, tag, comm,
       found, status)

@@ -168,7 +168,7 @@ ByNode* Twin::by_node() {
   if (!by_node_) {
     const bool gains = rule().is_over_provider() &&
                        ByNode::suits(RankSpread(rule().grid(), world_ranks(comm_)), size_);
-    by_node_ = gains ? std::make_unique<ByNode>(comm_) : nullptr;
+    by_node_ = gains ? std::make_unique<ByNode>(id_, world_ranks(comm_)) : nullptr;
   }
   return by_node_->get();
 }

@@ -49,7 +49,7 @@ class Twin {
   // The rule's, to its members.
   const char* objection() noexcept;
   const char* objection_of_machines() noexcept;
-  // Null unless short sums gain by it. It is collective the first time.
+  // Null unless short sums gain by it.
   ByNode* by_node();
 
   // For a constructor that all its ranks call, and for one that only `group` calls.

@@ -57,7 +57,7 @@ struct Combiner {
     void* const operand = unpack(from, count, type, operands);
     void* const result = unpack(into, count, type, results);
     const int code = GRIDCAST_HOST(Reduce_local)(operand, result, count, type.handle, op);
-    if (code != MPI_SUCCESS) GRIDCAST_HOST(Abort)(MPI_COMM_WORLD, code);
+    if (code != MPI_SUCCESS) PMPI_Abort(MPI_COMM_WORLD, code);
     int position = 0;
     GRIDCAST_HOST(Pack)
     (result, count, type.handle, into, int(type.bytes(count)), &position, private_self());

@@ -55,6 +55,8 @@ std::map<std::string, std::string> open_mpi_variables() {
       // The others use shared memory or other networks, or sum by where the ranks happen to run.
       {"OMPI_MCA_coll", "^han,sm,hcoll,ucc,xhc,acoll,adapt"},
       {"OMPI_MCA_osc", "^ucx"},
+      // It renumbers a graph's ranks by the machines, of which it is told only its own.
+      {"OMPI_MCA_topo", "^treematch"},
       // Or Open MPI 4 takes a rank that its own mpirun has not started for a job of one.
       {"OMPI_MCA_schizo", "^orte,slurm,flux,jsm"},
       {"OMPI_MCA_ess", "pmi"},
@@ -66,6 +68,8 @@ std::map<std::string, std::string> mpich_variables() {
   return {{"MPIR_CVAR_CH4_NETMOD", "ofi"},
           {"MPIR_CVAR_NOLOCAL", "1"},
           {"MPIR_CVAR_PMI_VERSION", "1"},
+          // Or a rank would run on after a fatal error or MPI_Abort, until it is killed.
+          {"MPIR_CVAR_COREDUMP_ON_ABORT", "1"},
           // Or MPI_Isend would wait for room in the provider.
           {"MPIR_CVAR_CH4_OFI_ENABLE_INJECT", "0"}};
 }
