@@ -189,6 +189,21 @@ TEST(WorkloadWithCheckpoints, ChargesAReplayThatFallsBetweenTimesteps) {
   }
 }
 
+// The newcomer fails in the call that it repeats, and the others in a later one.
+TEST(WorkloadWithCheckpoints, SeesNoSplitOutcomeIfASecondDeathEndsAReplay) {
+  const std::string steps =
+      fmt::format("{{op = 'scatter', bytes = '8kB'}}, {{op = 'compute', time = '300ms'}}, {0}, {0}",
+                  kSecondLongSum);
+  const char* faults =
+      "{kind = 'kill', timestep = 2, after = '1500ms', nodes = [0]}, "
+      "{kind = 'kill', timestep = 2, after = '1700ms', nodes = [8]}";
+  const Result result = rehearse(workload_text(kGrid, steps, faults, 4) +
+                                 "checkpoint = {bytes = '100kB', replay = true, every = 8}\n");
+  EXPECT_GT(result.timesteps[2].lost_seconds, 0);
+  EXPECT_EQ(result.split_outcomes, 0);
+  EXPECT_TRUE(result.promises_held());
+}
+
 TEST(WorkloadWithCheckpoints, IsRefusedIfItCouldNotRun) {
   const auto refusal_of = [](const std::string& text, const char* why) {
     EXPECT_THAT([&] { produce(text); }, ThrowsMessage<std::invalid_argument>(HasSubstr(why)));

@@ -15,8 +15,11 @@ void append(std::vector<T>& to, const std::vector<T>& more) {
 }  // namespace
 
 void Return::add(const Return& more) {
-  split = split || more.split || call_index != more.call_index || error != more.error ||
+  // If all go back during a replay, the newcomer hears of it in the earlier call that it repeats.
+  const bool is_another_call = call_index != more.call_index && error != Error::restore_needed;
+  split = split || more.split || is_another_call || error != more.error ||
           members != more.members || shared_digest != more.shared_digest;
+  call_index = std::max(call_index, more.call_index);
   own_digests += more.own_digests;
   reporters += more.reporters;
   if (left.empty()) left = more.left;
