@@ -156,7 +156,7 @@ Coroutine<> Connector::Desk::call_to_say(Direction direction, fabric::Label fare
 }
 
 Coroutine<Socket> Connector::Desk::nearest_way(Direction direction, Socket tcp) {
-  if (!settings_.shares_memory()) co_return tcp;
+  if (!settings_.shares_memory() || !transport::ShmRingFiles::are_allowed()) co_return tcp;
   try {
     Socket local =
         co_await connect_to_node_here(job_.local_name(neighbour(direction)), Search::all_names);

@@ -20,6 +20,7 @@ struct ShmRingFiles {
   os::Descriptor timer;
   os::Descriptor wake_fd;
 
+  static bool are_allowed();  // By `ulimit -f`.
   static ShmRingFiles make();
 };
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -147,6 +148,12 @@ struct LeaseAllocator {
 };
 
 }  // namespace
+
+bool ShmRingFiles::are_allowed() {
+  rlimit limit{};
+  os::checked(::getrlimit(RLIMIT_FSIZE, &limit), "getrlimit");
+  return limit.rlim_cur >= sizeof(Inlet);
+}
 
 ShmRingFiles ShmRingFiles::make() {
   const auto create = [] { return ::memfd_create("gridcast-link", MFD_CLOEXEC); };
