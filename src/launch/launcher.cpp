@@ -223,6 +223,7 @@ class Launcher::Parts : private PlaceActions {
     ++ticks_;
     if (scratch_->keep_now_and_then()) mailbox_.open_stop_pipe();
     if (signals_.tick()) host_.hear_stop_signal();
+    if (owes_stop_note_) ask_to_stop_at_checkpoint();
     facts_.is_interrupted = is_interrupted();
     take_orders();
     if (!is_closing() && !is_interrupted()) answer_reruns();
@@ -384,7 +385,10 @@ class Launcher::Parts : private PlaceActions {
   }
 
   void order_stop(const bootstrap::StopOrder& order) override { mailbox_.order_stop(order); }
-  void ask_to_stop_at_checkpoint() override { mailbox_.leave(Mailbox::kStopAtCheckpoint); }
+  // The folder may have no room for the note, so each tick tries again until it is there.
+  void ask_to_stop_at_checkpoint() override {
+    owes_stop_note_ = !mailbox_.leave(Mailbox::kStopAtCheckpoint);
+  }
   void show(const bootstrap::AttemptNote& note) override { note.leave(mailbox_); }
   void use_newest_build() override { HeldProgram::named(job_.program.at(0)).use_newest(); }
   void kill_ranks() override { share_.end(SIGKILL); }
@@ -403,12 +407,12 @@ class Launcher::Parts : private PlaceActions {
     };
     if (attempt && !(attempt->leave(mailbox_) && std::ranges::all_of(layout_.ranks, leave_place)))
       throw os::Unavailable(trouble);
-    if (!mpi_ && !bootstrap::SeatsNote{seats}.leave(mailbox_)) throw std::runtime_error(trouble);
+    if (!mpi_ && !bootstrap::SeatsNote{seats}.leave(mailbox_)) throw os::Unavailable(trouble);
   }
 
   void seat_mpi_ranks(const Holders::Moves& seats) override {
     if (!bootstrap::SeatsNote{seats}.leave(mailbox_))
-      throw std::runtime_error("cannot write in " + mailbox_.place_of("").string());
+      throw os::Unavailable("cannot write in " + mailbox_.place_of("").string());
     if (!gossip_log_.came_back()) mpi_.value().seat(seats, gossip_log_.run());
   }
 
@@ -518,6 +522,7 @@ class Launcher::Parts : private PlaceActions {
   std::optional<AdminClient> nodes_;  // In a named run.
   std::optional<StrandedWatch::Verdict> stranded_;
   std::optional<std::string> absent_;
+  bool owes_stop_note_ = false;
   std::optional<std::string> disk_progress_;
   std::size_t ticks_ = 0;
   std::size_t ticks_for_input_ = 0;

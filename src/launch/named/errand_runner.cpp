@@ -1,6 +1,7 @@
 #include "launch/named/errand_runner.hpp"
 
 #include "base/printable.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -26,7 +27,7 @@ void ErrandRunner::begin() {
                                    launcher_.machines_that([](const auto&, auto) { return true; }),
                                    layout.machine_of_node};
   if (!launcher_.mailbox.leave(storage::MachinesNote::kNote, base::to_printable(note)))
-    throw std::runtime_error("cannot write in " + launcher_.mailbox.place_of("").string());
+    throw os::Unavailable("cannot write in " + launcher_.mailbox.place_of("").string());
 }
 
 bool ErrandRunner::is_away(std::size_t machine) const {
