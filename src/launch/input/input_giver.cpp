@@ -46,7 +46,9 @@ bool InputGiver::awaits_first_host() const {
 
 std::uint64_t InputGiver::checksum() const {
   const InputFacts own = input_.as_offered();
-  return own.file != 0 && own.head_size != 0 ? own.file : own.head;
+  return own.file != 0 && own.head_size != 0
+             ? base::checksum_of_numbers(own.file, own.prefix.checksum)
+             : own.head;
 }
 
 InputSupply InputGiver::supply(const InputFacts& known) const {
@@ -123,6 +125,8 @@ InputFacts InputGiver::tick(const InputFacts& heard) {
   if (mark_ && has_started_) mark_->tend(known);
   if (rank_0_waits_ && known.state >= State::empty) end_the_wait(known.state);
   // Only now, so that supply() is told before the job ends.
+  if (input_.has_differed() && !std::exchange(has_refused_, true))
+    std::fputs(NoInput(NoInput::kNotAsBefore).what(), stderr);
   if (has_refused_) mailbox_.order_stop({1, "rank 0 lacks its input"});
   if (known.state == State::read && input_.has_failed())
     mailbox_.order_stop({1, "its standard input broke off"});

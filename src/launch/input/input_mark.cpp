@@ -18,9 +18,11 @@ using State = InputFacts::State;
 constexpr std::string_view kMark = storage::CheckpointFolder::kReadsInput;
 
 std::string name_of(const InputFacts& facts) {
-  return fmt::format("{}-{:x}-{:x}-{:x}-{:x}-{:d}-{:x}", kMark, facts.since,
+  const auto& [length, checksum, is_all] = facts.prefix;
+  return fmt::format("{}-{:x}-{:x}-{:x}-{:x}-{:d}-{:x}{}", kMark, facts.since,
                      static_cast<unsigned>(facts.state), facts.head_size, facts.head, facts.is_all,
-                     facts.file);
+                     facts.file,
+                     length == 0 ? "" : fmt::format("-{:x}-{:x}-{:d}", length, checksum, is_all));
 }
 
 std::optional<InputFacts> facts_in(const std::string& name) {
@@ -31,6 +33,8 @@ std::optional<InputFacts> facts_in(const std::string& name) {
   char dash = 0;
   text.ignore(kMark.size()) >> std::hex >> dash >> facts.since >> dash >> state >> dash >>
       facts.head_size >> dash >> facts.head >> dash >> facts.is_all >> dash >> facts.file;
+  text >> dash >> facts.prefix.length >> dash >> facts.prefix.checksum >> dash >>
+      facts.prefix.is_all;
   facts.state = static_cast<State>(state);
   return name == name_of(facts) ? std::optional(facts) : std::nullopt;
 }

@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -40,13 +41,37 @@ KeptStream::~KeptStream() {
 KeptStream::Progress KeptStream::progress() {
   const std::scoped_lock lock(mutex_);
   if (progress_.head.size() < kHeadBytes && !ahead_.empty()) look_ahead();
+  const std::size_t length = std::clamp(offered_, taken_, taken_ + ahead_.size());
+  progress_.offered = {};
+  if (progress_.was_read && !is_comparing_ && !progress_.differs)
+    progress_.offered = {length, checksum_up_to(length), progress_.has_ended && ahead_.empty()};
   return progress_;
 }
 
-os::Descriptor KeptStream::open_afresh() {
+// If that is not all that has been taken, the stream must be whole.
+std::uint64_t KeptStream::checksum_up_to(std::size_t place) const {
+  if (place < taken_) return base::checksum(std::string_view(kept_).substr(0, place));
+  base::RunningChecksum sum = of_taken_;
+  sum.add(std::as_bytes(std::span(ahead_)).first(place - taken_));
+  return sum.value();
+}
+
+void KeptStream::compare() {
+  const std::size_t seen = taken_ + ahead_.size();
+  if (expected_.is_all && seen > expected_.length) progress_.differs = true;
+  if (!is_comparing_ || (seen < expected_.length && !progress_.has_ended)) return;
+  is_comparing_ = false;
+  if (seen < expected_.length || checksum_up_to(expected_.length) != expected_.checksum)
+    progress_.differs = true;
+}
+
+os::Descriptor KeptStream::open_afresh(const InputPrefix& expected) {
   const std::scoped_lock lock(mutex_);
   look_ahead();
   if (!is_whole_) return {};
+  expected_ = expected;
+  is_comparing_ = expected.length != 0;
+  compare();
   Pipe pipe;
   // With room for one page, it can be written only when it is empty. So poll() tells when that is.
   os::checked(::fcntl(pipe.in.get(), F_SETPIPE_SZ, 1), "cannot size a pipe");
@@ -102,6 +127,7 @@ void KeptStream::take_up_to(std::size_t place) {
   if (place <= taken_) return;
   const std::size_t size = place - std::exchange(taken_, place);
   const std::string bytes = fetch(size, true);
+  of_taken_.add(std::as_bytes(std::span(bytes)));
   const bool is_as_seen = bytes.size() == size && ahead_.starts_with(bytes);
   ahead_.erase(0, is_as_seen ? size : std::string::npos);
   // The newest reader is the one that counts, and must not be left behind.
@@ -135,6 +161,7 @@ void KeptStream::feed_readers() {
     if (reader.unread > 0 || next.empty()) continue;
     reader.unread = static_cast<int>(::write(reader.pipe.get(), next.data(), next.size()));
     reader.sent += std::max(reader.unread, 0);
+    offered_ = std::max(offered_, reader.sent);
   }
 }
 
@@ -144,8 +171,10 @@ void KeptStream::serve() {
     if (stops_) return;
     const bool drains = drains_ && readers_.empty();
     if (ahead_.empty()) look_ahead();
-    if (drains) take_up_to(taken_ + ahead_.size());
-    feed_readers();
+    compare();
+    const bool holds_back = is_comparing_ && expected_.length <= kMostKept;
+    if (drains || holds_back) take_up_to(taken_ + ahead_.size());
+    if (!holds_back && !progress_.differs) feed_readers();
 
     std::vector<pollfd> awaited = {{.fd = alarm_.get(), .events = POLLIN}};
     if (ahead_.empty() && !progress_.has_ended && !progress_.has_failed)

@@ -4,6 +4,9 @@
 // A thread looks at the next bytes without taking them, and offers them to the readers. It takes
 // them only once one has read them. So whatever a job leaves unread is there for the next command.
 //
+// If rank 0 has read another stream before, this one must begin as that did. Readers get nothing
+// until that is known. If it is too long to keep, they get all but its last bytes.
+//
 // Invariant: a reader's pipe is closed only after the stream's last byte.
 #pragma once
 
@@ -12,6 +15,8 @@
 #include <string>
 #include <thread>
 
+#include "base/checksum.hpp"
+#include "launch/input/input_facts.hpp"
 #include "os/descriptor.hpp"
 
 namespace gridcast::launch {
@@ -26,6 +31,8 @@ class KeptStream {
     bool was_read = false;
     bool has_ended = false;
     bool has_failed = false;  // After some bytes. Readers then wait for ever.
+    bool differs = false;     // From what it must begin with. Likewise.
+    InputPrefix offered = {};
   };
 
   explicit KeptStream(bool is_socket);  // Throws std::system_error.
@@ -34,7 +41,7 @@ class KeptStream {
 
   Progress progress();
   // Empty if some of it is gone. Throws std::system_error.
-  os::Descriptor open_afresh();
+  os::Descriptor open_afresh(const InputPrefix& expected);
   // From now on it reads on by itself whenever it has no reader.
   void drain();
   // If no byte has come yet, the stream counts as empty from now on.
@@ -57,6 +64,8 @@ class KeptStream {
   std::string fetch(std::size_t most, bool takes);
   void look_ahead();
   void take_up_to(std::size_t place);
+  std::uint64_t checksum_up_to(std::size_t place) const;
+  void compare();
   void follow_readers();
   void feed_readers();
 
@@ -69,7 +78,11 @@ class KeptStream {
   std::size_t taken_ = 0;
   std::string kept_;  // All that was taken, while it is whole.
   bool is_whole_ = true;
-  std::string ahead_;  // What follows that.
+  base::RunningChecksum of_taken_;
+  InputPrefix expected_;
+  bool is_comparing_ = false;
+  std::size_t offered_ = 0;  // The most that any reader has been sent.
+  std::string ahead_;        // What follows that.
   std::list<Reader> readers_;
   bool drains_ = false;
   bool stops_ = false;

@@ -15,6 +15,10 @@ namespace gridcast::launch {
 
 // The text says why, and what to do.
 struct NoInput : std::runtime_error {
+  static constexpr const char* kNotAsBefore =
+      "this machine's is not the one that it has read before. Give every machine the same. A named "
+      "run takes another after `gridcast create --from-checkpoint`";
+
   explicit NoInput(const std::string& why)
       : std::runtime_error("gridcast: rank 0 cannot have its standard input, since " + why + "\n") {
   }
@@ -36,6 +40,7 @@ class StandardInput {
   bool is_late();
   bool is_another(const InputFacts& known);  // Than the one that rank 0 has read.
   bool has_failed() { return stream_ && stream_->progress().has_failed; }
+  bool has_differed();  // A pipe that open_afresh() gave has turned out not to be rank 0's.
   // For a life of rank 0. If this is not its input, but it has never read any, the result is empty.
   // Throws NoInput or std::system_error.
   os::Descriptor open_afresh();
@@ -44,6 +49,7 @@ class StandardInput {
 
  private:
   StandardInput();
+  bool has_file_changed() const;
   InputFacts own_facts(std::size_t head_size = KeptStream::kHeadBytes);
 
   off_t first_offset_ = -1;
@@ -51,6 +57,8 @@ class StandardInput {
   std::string file_head_;
   std::uint64_t file_checksum_ = 0;
   std::pair<std::size_t, std::uint64_t> first_bytes_;  // How many of a file's, and their checksum.
+  InputPrefix whole_file_;
+  timespec file_changed_at_{};
   std::optional<KeptStream> stream_;
   bool is_terminal_ = false;
 
@@ -58,6 +66,7 @@ class StandardInput {
   InputFacts known_;
   bool is_offered_ = false;
   bool was_given_ = false;
+  bool has_file_differed_ = false;
 };
 
 }  // namespace gridcast::launch
