@@ -29,11 +29,22 @@ struct ElementForm {
     return std::string{sizeof(T) == 1 ? '|' : '<', family} + std::to_string(sizeof(T));
   }
   static std::string extents() { return ""; }
+  static std::string format() { return std::is_same_v<T, long double> ? "long double" : ""; }
 };
+
+#if defined(__SIZEOF_FLOAT128__) && __LDBL_MANT_DIG__ == 64
+template <>
+struct ElementForm<__float128> : ElementForm<long double> {
+  static std::string type() { return "<F16"; }
+  static std::string format() { return "__float128"; }
+};
+#endif
 
 template <class T>
 struct ElementForm<std::complex<T>> : ElementForm<T> {
-  static std::string type() { return std::string("<c") + std::to_string(2 * sizeof(T)); }
+  static std::string type() {
+    return (ElementForm<T>::type() == "<F16" ? "<C" : "<c") + std::to_string(2 * sizeof(T));
+  }
 };
 
 template <class T, std::size_t Extent>
@@ -67,8 +78,10 @@ struct RankState {
       const std::string type = client::ElementForm<T>::type();
       const std::string extents = client::ElementForm<T>::extents();
       if (!type.empty() || !extents.empty()) name.append(1, '\0').append(type);
-      if (!extents.empty())
-        name.append(1, '\0').append(std::to_string(bytes.size() / sizeof(T))).append(extents);
+      const std::string format = client::ElementForm<T>::format();
+      if (!extents.empty() || !format.empty()) name.append(1, '\0');
+      if (!extents.empty()) name.append(std::to_string(bytes.size() / sizeof(T))).append(extents);
+      if (!format.empty()) name.append(1, '\0').append(format);
     }
     // One number, or a plain struct.
     template <class T>

@@ -50,11 +50,19 @@ std::optional<std::pair<std::string, std::string>> PartForm::difference(
     const std::string_view others = other.traits_[trait];
     if (own == others || own.empty() || others.empty()) continue;
     if (others == abridged(own)) continue;
+    if (trait == kType && is_quad_of_an_earlier_release(other)) continue;
     if (trait == kShape && one_is_pythons && without_ones(own) == without_ones(others)) continue;
     const auto phrase = fmt::runtime(kPhrases[trait]);
     return std::pair(fmt::format(phrase, own), fmt::format(phrase, others));
   }
   return std::nullopt;
+}
+
+// Before 0.5.0, C++ spelled a __float128 as a long double, and gave neither its format.
+bool PartForm::is_quad_of_an_earlier_release(const PartForm& saved) const {
+  const std::string_view spelling = traits_[kType] == "<F16" ? "<f16" : "<c32";
+  return traits_[kOffsets] == "__float128" && saved.traits_[kType] == spelling &&
+         saved.traits_[kOrder].empty() && saved.traits_[kOffsets].empty();
 }
 
 std::string PartForm::spelled_in(std::size_t room) const {

@@ -23,6 +23,8 @@ class PartForm {
   std::string spelled_in(std::size_t room) const;
 
  private:
+  bool is_quad_of_an_earlier_release(const PartForm& saved) const;
+
   enum Trait : std::size_t { kType, kOrder, kShape, kOffsets, kTraits };
 
   std::array<std::string_view, kTraits> traits_;  // Empty if not given.

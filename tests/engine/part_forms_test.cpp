@@ -32,6 +32,25 @@ TEST(PartForms, AnotherTypeOfTheSameSizeIsRefused) {
   EXPECT_THAT((refusal<std::complex<float>, double>()), MatchesRegex(".*<f8.* where .*<c8.*"));
 }
 
+#if defined(__SIZEOF_FLOAT128__) && __LDBL_MANT_DIG__ == 64
+TEST(PartForms, AQuadIsNoLongDouble) {
+  EXPECT_THAT((refusal<__float128, long double>()), MatchesRegex(".*<f16.* where .*<F16.*"));
+  EXPECT_THAT((refusal<long double[2], __float128[2]>()), MatchesRegex(".*<F16.* where .*<f16.*"));
+  EXPECT_THAT((refusal<std::complex<__float128>, std::complex<long double>>()),
+              MatchesRegex(".*<c32.* where .*<C32.*"));
+  EXPECT_EQ((refusal<__float128[2][2], __float128[4]>()), "");
+}
+
+TEST(PartForms, AQuadFitsWhatAnEarlierReleaseMayHaveSavedOfIt) {
+  using namespace std::literals;
+  __float128 quad = 0;
+  const RankState::Part part("part", quad);
+  const checkpoint::PartForm form(part.name);
+  EXPECT_FALSE(form.difference(checkpoint::PartForm("part\0<f16"sv)));
+  EXPECT_TRUE(form.difference(checkpoint::PartForm("part\0<f16, order C"sv)));
+}
+#endif
+
 TEST(PartForms, AnotherShapeIsRefused) {
   EXPECT_THAT((refusal<int[2][3], std::array<std::array<int, 2>, 3>>()),
               MatchesRegex(".*shape 3x2.* where .*shape 2x3.*"));

@@ -86,14 +86,18 @@ contains
   ! What follows a name for a restore to compare, as docs/checkpoint-format.md spells it.
   character(200) function form_of(buffer) result(form)
     type(c_buffer), intent(in) :: buffer
+    logical :: is_long
     form = ""
     if (buffer%letter == " ") return
     write (form, "(3a, i0)") c_null_char, &
       merge("|", "<", buffer%element_size == 1 .or. buffer%letter == "S"), buffer%letter, &
       buffer%element_size/merge(4, 1, buffer%letter == "U")
-    if (buffer%bytes <= buffer%element_size) return
-    write (form(len_trim(form) + 1:), "(a, *(i0, :, 'x'))") c_null_char, &
-      buffer%extents(buffer%dimensions:1:-1)
+    is_long = (buffer%letter == "f" .and. buffer%element_size == 16) .or. &
+              (buffer%letter == "c" .and. buffer%element_size == 32)
+    if (buffer%bytes > buffer%element_size .or. is_long) form = trim(form)//c_null_char
+    if (buffer%bytes > buffer%element_size) &
+      write (form(len_trim(form) + 1:), "(*(i0, :, 'x'))") buffer%extents(buffer%dimensions:1:-1)
+    if (is_long) form = trim(form)//c_null_char//"long double"
   end function
 
   subroutine spell(state, spelled, name_sizes)
