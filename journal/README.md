@@ -83,6 +83,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A checkpoint on disk says which names have changed](decisions/names-on-disk.md)
 - [A call inside a batch takes no number outside it](decisions/inner-calls.md)
 - [Code is compared once, and a newcomer with the rank that it replaces](decisions/code-is-compared-once.md)
+- [First loads are of one version](decisions/first-loads.md)
 - [A spare has a copy of the input](decisions/a-spare-has-a-copy-of-the-input.md)
 - [A process starts with its rank's input](decisions/a-process-starts-with-its-ranks-input.md)
 - [Two losses that are limits, and why no rule removes them](decisions/a-disk-remembers.md)

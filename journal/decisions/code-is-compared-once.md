@@ -30,3 +30,5 @@ The newcomer kills itself, where a refused `restore()` would have ended the surv
 **Tables under Clang.** Clang cannot clear padding, so it left out any struct with floats, and tables that differed passed for one (`jobs.CompiledOperations`).
 Refusing all of those would have broken every table of coordinates. But a `bit_cast` to signed bytes is a constant expression only if there is no padding.
 So such structs are now compared, and only padded ones and `long double` are refused.
+
+First loads after `join()` are [compared again](first-loads.md).

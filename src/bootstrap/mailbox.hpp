@@ -151,6 +151,8 @@ class Mailbox {
   // so that a full disk has room for them.
   static std::string finishes(Rank rank) { return "finishes-" + std::to_string(rank); }
   static std::string saw_stop(Rank rank) { return "saw-stop-" + std::to_string(rank); }
+  // The id of the process that has finished, once that is exiting by itself.
+  static std::string exited(Rank rank) { return "exited-" + std::to_string(rank); }
   // In a job with spares, all these notes go by the process's number. This number is its rank,
   static std::string given_rank(int process) { return "given-rank-" + std::to_string(process); }
   // and this says that a map has left it out. Its node is restarted as a spare once it has ended.

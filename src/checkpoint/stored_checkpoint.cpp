@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/checksum.hpp"
 #include "checkpoint/part_form.hpp"
 #include "checkpoint/state_image.hpp"
+#include "os/noted_loads.hpp"
 #include "storage/found_checkpoints.hpp"
 #include "storage/part_contents.hpp"
 
@@ -57,6 +59,11 @@ StoredCheckpoint StoredCheckpoint::among(const std::vector<std::string>& folders
   }
   StoredCheckpoint checkpoint;
   checkpoint.found_ = std::make_shared<Found>(Found{storage::choose_checkpoint(paths, name)});
+  if (name.empty()) {
+    os::note_load({os::NotedLoad::Kind::newest_checkpoint,
+                   fmt::format("run {}", checkpoint.found_->description.run), checkpoint.name(),
+                   base::checksum(checkpoint.name())});
+  }
   return checkpoint;
 }
 

@@ -13,6 +13,7 @@
 #include "base/time.hpp"
 #include "engine/envelope.hpp"
 #include "engine/replay.hpp"
+#include "grid/loaded_file.hpp"
 #include "grid/movers.hpp"
 #include "grid/rank_table.hpp"
 
@@ -348,9 +349,16 @@ struct MessageWaits {
   auto fields() { return std::tie(lasting, tested, has_progressed); }
 };
 
-using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
-                             OfferToLeave, RequestWait, MessageWaits, DigestKeepers, GoBack,
-                             Withdraw, Redone, Lead, Post, ReplayOutlook, TimestepBegun>;
+// What a rank has loaded since its last command.
+struct LoadedFiles {
+  std::vector<LoadedFile> files;
+  auto fields() { return std::tie(files); }
+};
+
+using Command =
+    std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met, OfferToLeave,
+                 RequestWait, MessageWaits, DigestKeepers, GoBack, Withdraw, Redone, Lead, Post,
+                 ReplayOutlook, TimestepBegun, LoadedFiles>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

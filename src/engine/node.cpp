@@ -65,6 +65,7 @@ class Node::Parts {
  private:
   Time work(Time now);
   void take_events();
+  void end_if_code_differs();
   CommTable::Needs take_turns();
   bool is_open_to_mail() const { return !comms_.frozen_since() && !comms_.job_is_over(); }
   void issue(Slot slot, CollectiveArgs&& call);
@@ -263,6 +264,15 @@ void Node::Parts::hand_over(Wish why) {
   agreement_.retire(Error::moved);
 }
 
+void Node::Parts::end_if_code_differs() {
+  const std::optional<std::string>& complaint = agreement_.code().complaint();
+  if (!complaint) return;
+  // The others would wait in vain for a restart that loads the same file.
+  const bool is_needed =
+      config_.keeps_checkpoints && !context_.came_back && !config_.first_map.holders().has_spares();
+  is_needed ? context_.host.end_job(*complaint) : context_.host.end_node(*complaint);
+}
+
 void Node::Parts::take_events() {
   for (fabric::Arrival& event : inbox_) {
     context_.host.keep_in_touch();
@@ -286,6 +296,7 @@ void Node::Parts::take_events() {
                            : comms_.on_packet(std::move(*packet));
     } else {
       agreement_.on_arrival(*arrival);
+      end_if_code_differs();
     }
   }
 }
@@ -305,6 +316,10 @@ void Node::Parts::obey(Slot slot, Command&& command) {
   if (const auto* bulletin = std::get_if<BulletinPost>(&command)) {
     static_assert(BulletinPost::kLongest == membership::Bulletin::kLongest);
     return agreement_.spread({bulletin->text}, std::nullopt);
+  }
+  if (const auto* loaded = std::get_if<LoadedFiles>(&command)) {
+    agreement_.note_loaded(loaded->files);
+    return end_if_code_differs();
   }
   if (const auto* blocked = std::get_if<Blocked>(&command)) {
     return comms_.note_blocked(slot, blocked->subgroup);

@@ -81,6 +81,8 @@ class Host : public fabric::Wire, public EventSink {
   virtual void checkpoint_confirmed() {}             // Before any of the node's ranks hears of it.
   // Ends all the node's processes, as a crash would.
   virtual void end_node(const std::string& /*why*/) {}
+  // Likewise, and has its launcher end the job.
+  virtual void end_job(const std::string& why) { end_node(why); }
 
   // Where CPU is scarce, one advance can outlast the suspicion timeout. So each loop of it that
   // grows with the job calls this, and a driver with a real clock tells the neighbours that the

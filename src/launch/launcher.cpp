@@ -47,6 +47,7 @@ constexpr char kForObserver = 'o';
 constexpr char kWayBack = 'w';
 constexpr char kRetired = 'r';
 constexpr char kFence = 'f';
+constexpr char kTakeover = 't';
 
 std::shared_ptr<ScratchFolder> scratch_if_it_fits(const JobLayout& layout) {
   check_capacity(layout.ranks.size());
@@ -178,6 +179,7 @@ class Launcher::Parts : private PlaceActions {
     if (line.starts_with(kWayBack)) lost_machines_.note_way_back(machine, line.substr(1));
     if (line.starts_with(kRetired)) retired_nodes_.hear(machine, line.substr(1));
     if (line.starts_with(kFence) && mpi_) mpi_->hear(line.substr(1));
+    if (line.starts_with(kTakeover)) share_.takeovers().hear(line.substr(1));
     if (line.starts_with(kForObserver)) observer_.heard(machine, line.substr(1));
   }
 
@@ -330,6 +332,8 @@ class Launcher::Parts : private PlaceActions {
     watch_version();
     if (!own_.stopped && !is_interrupted()) lost_machines_.tick();
     if (const auto line = retired_nodes_.take_news()) gossip_log_.publish(kRetired + *line);
+    for (const std::string& line : share_.takeovers().take_news(share_.nodes()))
+      gossip_log_.publish(kTakeover + line);
     if (share_.idle() && !own_.idle) observer_.idle();
     deliver();
     if (share_.finishing() && !share_.idle() && ticks_ % kFinishTicks == 0) tend_finish();
@@ -375,8 +379,10 @@ class Launcher::Parts : private PlaceActions {
 
   // A process that is stopped cannot find out that the job has gone on without it.
   void tend_finish() {
+    share_.kill_the_replaced();
     if (share_.has_only_stopped_nodes()) observer_.stands_still();
-    if (observer_.awaits_no_rank()) share_.wake_the_stopped();
+    // Word of a takeover may come from another machine than word of the finish.
+    if (observer_.awaits_no_rank() && ++times_finished_ > 2) share_.wake_the_stopped();
     const auto is_busy = [&](const LauncherStatus& it, auto at) {
       return at != layout_.self && !it.idle;
     };
@@ -527,6 +533,7 @@ class Launcher::Parts : private PlaceActions {
   std::size_t ticks_ = 0;
   std::size_t ticks_for_input_ = 0;
   std::size_t seeking_ticks_ = 0;
+  std::size_t times_finished_ = 0;
   bool has_started_ = false;
   bool has_told_of_version_ = false;
   bool rejoins_ = false;  // It came back to a run that has had its first map.

@@ -40,6 +40,7 @@ struct Exit {
   bool had_not_left = false;     // It was in the job, or had been left out, or never got in.
   bool had_left = false;         // Neither holds if no process of the job has called join().
   bootstrap::FinishCount finishes;
+  bool outlived_its_program = false;  // It is a script, whose program had exited after finish().
   // It had code 0 and had not left, or was killed with such a rank. It restarts if the job goes on.
   bool may_restart = false;
   bool lost_its_rank = false;  // In a job with spares, a map had left it out.

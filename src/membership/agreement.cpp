@@ -177,6 +177,8 @@ Time Agreement::answer_roll() {
 }
 
 void Agreement::on_link_news(const LinkWatch::News& news) {
+  if (CodeNews code = news.up ? code_.all() : CodeNews(); !code.entries.empty())
+    neighbours_.send(news.link, std::move(code));
   const NodeId neighbour = *map_.shape().neighbour(self_, news.link);
   if (news.fell) {
     event_sink_.observe({EventKind::link_down, epoch(), index(neighbour), 0,
@@ -222,6 +224,8 @@ void Agreement::on_message(Direction from, Message message) {
     if (!last_ && wave_) lead();
   } else if (const auto* bulletin = std::get_if<Bulletin>(&message)) {
     spread(*bulletin, from);
+  } else if (const auto* code = std::get_if<CodeNews>(&message)) {
+    spread(code_.hear(*code), from);
   } else if (const auto* request = std::get_if<JoinRequest>(&message)) {
     if (request->last_map == epoch()) join_requests_.insert(from);
   } else if (const auto* answers = std::get_if<RollAnswers>(&message)) {
@@ -243,6 +247,10 @@ void Agreement::spread(const Bulletin& bulletin, std::optional<Direction> from) 
   std::erase_if(bulletins_, [&](const auto& kept) { return kept.second <= now; });
   if (ended_ || !bulletins_.try_emplace(bulletin.text, now + Bulletin::kKeptFor).second) return;
   neighbours_.flood(bulletin, from);
+}
+
+void Agreement::spread(CodeNews news, std::optional<Direction> from) {
+  if (!ended_ && !news.entries.empty()) neighbours_.flood(std::move(news), from);
 }
 
 std::vector<std::string> Agreement::bulletins() const {

@@ -24,6 +24,7 @@
 
 #include "grid/casting_votes.hpp"
 #include "grid/event.hpp"
+#include "membership/code_ledger.hpp"
 #include "membership/neighbours.hpp"
 #include "membership/open_collectives.hpp"
 #include "membership/planning_debt.hpp"
@@ -77,6 +78,8 @@ class Agreement {
 
   void spread(const Bulletin& bulletin, std::optional<Direction> from);
   std::vector<std::string> bulletins() const;  // In ascending order.
+  void note_loaded(const std::vector<LoadedFile>& files) { spread(code_.note_own(files), {}); }
+  const CodeLedger& code() const { return code_; }
 
   MemberState member_state() const { return member_state_; }
   bool recovering() const { return wave_.has_value(); }
@@ -99,6 +102,7 @@ class Agreement {
   void list_working_set(base::WorkingSet& set) const;
 
  private:
+  void spread(CodeNews news, std::optional<Direction> from);
   enum class Phase : std::uint8_t { held, surveying, reported, stalled, accepting, accepted };
 
   struct Wave {
@@ -192,6 +196,7 @@ class Agreement {
   std::map<NodeId, Time> left_out_at_;
   std::array<Epoch, kDirections.size()> left_out_by_{};
   std::map<std::string, Time> bulletins_;  // With when each is forgotten, on the awake clock.
+  CodeLedger code_;
   bool ended_ = false;
   bool first_map_is_impossible_ = false;
   bool may_keep_needed_nodes_ = false;

@@ -200,8 +200,24 @@ struct Stuck {
   auto fields() { return std::tie(nodes, communicators); }
 };
 
+// See code_ledger.hpp.
+struct CodeNews {
+  struct Entry {
+    std::uint64_t path = 0;  // A checksum.
+    bool binds = false;      // If not, some rank has reloaded it, and the rest is 0.
+    std::int64_t lateness = 0;
+    std::uint64_t digest = 0;
+
+    auto operator<=>(const Entry&) const = default;
+    auto fields() { return std::tie(path, binds, lateness, digest); }
+  };
+  std::vector<Entry> entries;
+
+  auto fields() { return std::tie(entries); }
+};
+
 using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin,
-                             RegisterNews, Stranded, Waiting, Stuck>;
+                             RegisterNews, Stranded, Waiting, Stuck, CodeNews>;
 
 // Whether every node and link that these name exists. `any` is any map of the job, for its shape
 // and spares.

@@ -197,6 +197,16 @@ std::uint64_t loaded_digest(std::string_view path, std::string_view build_id) {
 
 std::map<std::string, std::uint64_t> opened_library_digests() { return library_digests(false); }
 
+std::uint64_t count_library_loads() {
+  std::uint64_t loads = 0;
+  const auto read = [](dl_phdr_info* info, std::size_t /*size*/, void* count) {
+    *static_cast<std::uint64_t*>(count) = info->dlpi_adds;
+    return 1;
+  };
+  ::dl_iterate_phdr(read, &loads);
+  return loads;
+}
+
 std::uint64_t own_build_digest() {
   std::vector<std::uint64_t> sums;
   for (const auto& [path, digest] : library_digests(true)) sums.push_back(digest);

@@ -240,6 +240,12 @@ void Driver::command(engine::Slot slot, engine::Command&& command) {
   if (node_) node_->command(slot, std::move(command));
 }
 
+void Driver::end_job(const std::string& why) {
+  bootstrap::Mailbox(settings_.mailbox)
+      .order_stop({1, fmt::format("{} has ended, because {}", settings_.who(), why)});
+  end_node(why);
+}
+
 void Driver::refuse(const std::string& why) {
   if (std::exchange(stopping_, true)) return;
   for (engine::Slot slot = 0; slot < settings_.ranks_per_node; ++slot) {
@@ -343,6 +349,8 @@ void Driver::strike(EventKind kind) {
 
 void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (stopping_ && std::holds_alternative<engine::Admitted>(notice)) return;  // See enter_run().
+  if (const auto* const admitted = std::get_if<engine::Admitted>(&notice); admitted && slot == 0)
+    note_tenure(settings_, *admitted, epoch_);
   if (auto* const refused = std::get_if<engine::Refused>(&notice)) refused->reason += troubles();
   if (auto* const counted = std::get_if<engine::NodeCounters>(&notice)) add_delays(*counted);
   if (auto* const finished = std::get_if<engine::Finished>(&notice)) {

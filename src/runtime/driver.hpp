@@ -101,6 +101,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void warn(std::string_view text) override { log_.warning(text); }
   void checkpoint_confirmed() override { witness_.on_confirmed(); }
   void end_node(const std::string& why) override { die_with_node(settings_, why); }
+  void end_job(const std::string& why) override;
   void keep_in_touch() override;
   void remark(std::string_view text) override { recorder_.remark(text); }
   void plan_aside(std::function<void()> work, std::function<void()> hand_over) override {

@@ -19,6 +19,7 @@
 #include "os/machine.hpp"
 #include "os/poller.hpp"
 #include "runtime/checkpoint_settings.hpp"
+#include "runtime/code_watch.hpp"
 #include "runtime/departure.hpp"
 #include "runtime/exit_guard.hpp"
 #include "runtime/mail_rings.hpp"
@@ -67,6 +68,19 @@ void raise_finish_count(const bootstrap::Mailbox& launcher, ProcessNumber proces
     launcher.leave_number(note, raised.steps);
 }
 
+// A script passes on its program's death and its next command's crash by the same code.
+void note_exit_when_it_comes() {
+  static std::atomic<pid_t> finisher = 0;
+  static constexpr auto kNote = [] {
+    if (const auto own = LaunchedProcess::from_variables(); own && finisher == ::getpid())
+      own->launcher.leave_number(bootstrap::Mailbox::exited(own->number), finisher);
+  };
+  if (finisher.exchange(::getpid()) != 0) return;
+  ::on_exit([](int /*status*/, void* /*nothing*/) { kNote(); },
+            nullptr);  // See static_objects.cpp.
+  std::at_quick_exit(kNote);
+}
+
 class RankEndpoint final : public client::Endpoint {
  public:
   RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes, std::string stage,
@@ -80,7 +94,8 @@ class RankEndpoint final : public client::Endpoint {
         membership_note_(launcher_.place_of(bootstrap::Mailbox::member(rank_))),
         outsiders_note_(launcher_.place_of(bootstrap::Mailbox::outsider(rank_))),
         left_note_(launcher_.place_of(bootstrap::Mailbox::left(rank_))),
-        warn_(warn_of_unchecked_failures(job.settings)) {
+        warn_(warn_of_unchecked_failures(job.settings)),
+        code_(job.settings.programs_differ) {
     const auto start = job.hosts_node() ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
     if (job.hosts_node()) prefault_heap(settings.shape);
@@ -95,10 +110,15 @@ class RankEndpoint final : public client::Endpoint {
 
   void post(engine::Command&& command) override {
     tell_of_meetings();
+    tell_of_code();
+    if (const auto* const call = std::get_if<engine::CollectiveArgs>(&command))
+      code_.note_posted(*call);
     node_->post(std::move(command));
   }
   bool holds_meetings() const override { return meetings_.has_value(); }
   bool meet(const client::Meeting& meeting) override {
+    tell_of_code();
+    if (!code_.has_node_judged()) return false;
     if (meetings_.value().should_tell()) tell_of_meetings();
     if (has_rank_timeout_) show_life();
     return meetings_.value().meet(meeting);
@@ -139,6 +159,7 @@ class RankEndpoint final : public client::Endpoint {
     if (spare_notes_) spare_notes_->note_leaving();
     if (end == client::JobEnd::finished) {
       note_change(absent, {}, {});
+      note_exit_when_it_comes();
       return raise_finish_count(launcher_, rank_, &bootstrap::FinishCount::after_finish);
     }
     launcher_.leave_number(Mailbox::saw_stop(rank_), 1);
@@ -189,6 +210,11 @@ class RankEndpoint final : public client::Endpoint {
     for (const engine::Met& met : meetings_->take_news()) node_->post(met);
   }
 
+  void tell_of_code() noexcept {
+    if (std::vector<LoadedFile> news = code_.take_news(); !news.empty())
+      node_->post(engine::LoadedFiles{std::move(news)});
+  }
+
   // A rank that only meets has not hung.
   void show_life() {
     constexpr Duration kBetweenSigns = std::chrono::milliseconds(10);
@@ -220,6 +246,7 @@ class RankEndpoint final : public client::Endpoint {
   // The program may give up on hearing of another rank's death, and must not be blamed for it.
   std::optional<engine::Notice> noted(std::optional<engine::Notice> notice) {
     if (!stage_.empty() && notice) hear_before_holding_rank(*notice);
+    if (notice) code_.hear(*notice);
     if (spare_notes_ && notice) spare_notes_->hear(*notice);
     const auto* const finished = notice ? std::get_if<engine::Finished>(&*notice) : nullptr;
     if (finished != nullptr && finished->error != Error::none && finished->epoch > Epoch{1} &&
@@ -269,6 +296,7 @@ class RankEndpoint final : public client::Endpoint {
   std::filesystem::path left_note_;
   std::atomic<Epoch> noted_{};
   client::Warn warn_;
+  CodeWatch code_;
   Inbox inbox_;
   std::unique_ptr<NodeClient> node_;
   InPlaceBuffers buffers_;
@@ -349,8 +377,10 @@ std::string stage_of_second_process(const bootstrap::Mailbox& launcher) {
 // The notes let the launcher see that ranks wait for one that has ended without joining.
 Communicator open_world(const JoinOptions& options) {
   const auto own = LaunchedProcess::from_variables();
-  if (own)  // First, since any step may fail.
+  if (own) {  // First, since any step may fail.
     raise_finish_count(own->launcher, own->number, &bootstrap::FinishCount::after_join);
+    own->launcher.remove(bootstrap::Mailbox::exited(own->number));
+  }
   config::Settings settings = settings_to_join_with(options);
   const bootstrap::Mailbox launcher(settings.mailbox);
   if (launcher.is_of_another_version(bootstrap::Mailbox::kState,

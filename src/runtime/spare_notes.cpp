@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "base/checksum.hpp"
+#include "bootstrap/tenure_note.hpp"
+
 namespace gridcast::runtime {
 
 void note_move(const config::Settings& settings, Wish why) {
@@ -9,6 +12,14 @@ void note_move(const config::Settings& settings, Wish why) {
   Mailbox(settings.mailbox)
       .leave(why == Wish::retire ? Mailbox::retired(settings.node())
                                  : Mailbox::moved(settings.node()));
+}
+
+void note_tenure(const config::Settings& settings, const engine::Admitted& first_rank, Epoch map) {
+  if (!settings.spares.has_spares()) return;
+  bootstrap::TenureNote{
+      base::checksum_of_numbers(base::checksum(settings.job_name), settings.stage),
+      first_rank.communicators.front().rank, map, settings.node()}
+      .leave(bootstrap::Mailbox(settings.mailbox));
 }
 
 void SpareNotes::hear(const engine::Notice& notice) try {

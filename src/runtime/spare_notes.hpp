@@ -11,6 +11,7 @@ namespace gridcast::runtime {
 
 // By the node, before any of its ranks hears of it.
 void note_move(const config::Settings& settings, Wish why);
+void note_tenure(const config::Settings& settings, const engine::Admitted& first_rank, Epoch map);
 
 class SpareNotes {
  public:

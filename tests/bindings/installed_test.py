@@ -90,7 +90,7 @@ class Exports(ProcessTest):
                   r"(Communicator::|Batch::|Outcome::|Request::|JoinError|join\(|abort\(|name\(|operator<<"
                   r"|signature_of\b|preview\(|without_nodes\b|try_within_node\b|compared_run\b|Standby::"
                   r"|compare_builds\("
-                  r"|expect_exit\b|StoredCheckpoint::"
+                  r"|expect_exit\b|note_module\b|StoredCheckpoint::"
                   r"|wait_alone_for\b|MessageQueue::)")
         self.assertEqual([name for name in self.exported("libgridcast.so")
                           if "::" in name and not re.match(public, name)], [])

@@ -591,6 +591,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("compared_run", [](const std::map<std::string, std::string>& settings) {
     return compared_run({.settings = settings});
   });
+  module.def("note_module", &note_module);
   py::module_::import("atexit").attr("register")(py::cpp_function(&expect_exit));
   module.def("abort", &gridcast::abort);
   module.def("join", join_or_resume);

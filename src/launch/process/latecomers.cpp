@@ -57,18 +57,17 @@ void LocalProcesses::end_latecomers() {
 }
 
 bool LocalProcesses::has_only_stopped_nodes() const {
-  const auto is_stopped = [](const Slot& slot) {
-    return (slot.child && slot.child->is_stopped()) ||
-           (slot.node_host && slot.node_host->is_stopped());
-  };
-  return std::ranges::all_of(nodes_, [&](const auto& it) {
-    return !it.second.running() || std::ranges::any_of(it.second.slots, is_stopped);
-  });
+  return std::ranges::all_of(
+      nodes_, [](const auto& it) { return !it.second.running() || it.second.is_stopped(); });
+}
+
+void LocalProcesses::kill_the_replaced() {
+  for (auto& [number, node] : nodes_) kill_if_replaced_and_stopped(node);
 }
 
 void LocalProcesses::wake_the_stopped() {
   for (auto& [number, node] : nodes_) {
-    if (!node.paused()) node.wake();
+    if (!node.paused()) wake(node);
   }
 }
 

@@ -97,8 +97,25 @@ void LocalProcesses::Slot::keep_host_in_step() {
     node_host->signal(is_stopped ? SIGSTOP : SIGCONT);
 }
 
-void LocalProcesses::Node::wake() {
-  for (const Slot& slot : slots) {
+bool LocalProcesses::Node::is_stopped() const {
+  return std::ranges::any_of(slots, [](const Slot& slot) {
+    return (slot.child && slot.child->is_stopped()) ||
+           (slot.node_host && slot.node_host->is_stopped());
+  });
+}
+
+void LocalProcesses::kill_if_replaced_and_stopped(Node& node) {
+  Slot& slot = node.slots.front();
+  learn_rank(slot);
+  const Rank rank = slot.process.rank;
+  if (rank == ProcessInfo::kNoRank) return;
+  const Rank first = rank - static_cast<Rank>(ranks_.slot(rank));
+  if (takeovers_.has_replaced(slot.process.node, first) && node.is_stopped()) kill(node);
+}
+
+void LocalProcesses::wake(Node& node) {
+  kill_if_replaced_and_stopped(node);
+  for (const Slot& slot : node.slots) {
     if (slot.node_host) slot.node_host->wake();
     if (slot.child) slot.child->wake();
   }
@@ -237,6 +254,7 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
   node.disk = disk;
   const CommandLine command = command_for(number, disk);
   const bootstrap::Mailbox mailbox(scratch_.folder());
+  if (node.starts > 0) bootstrap::TenureNote::remove(mailbox, number);
   for (Slot& slot : node.slots) {
     if (node.starts > 0) mailbox.remove_all(bootstrap::Mailbox::stages(slot.process.number));
     if (ranks_.holders().has_spares()) {
@@ -395,7 +413,7 @@ void LocalProcesses::end(int signal) {
   for (auto& [number, node] : nodes_) {
     for (Slot& slot : node.slots) slot.doomed = slot.doomed || !slot.held_until;
     if (signal != SIGCONT) node.signal(signal);
-    node.wake();
+    wake(node);
   }
 }
 
@@ -417,7 +435,7 @@ void LocalProcesses::tend(bool job_finishing, bool job_has_ends) {
         bootstrap::Mailbox(scratch_.folder()).take(bootstrap::Mailbox::restart(number))) {
       node.restart = Disk::kept;
     }
-    if (ending_) node.wake();  // A stop may have been on its way when the end began.
+    if (ending_) wake(node);  // A stop may have been on its way when the end began.
     if (!node.restart || ending_) continue;
     if (!node.running()) {
       try_again(number, node, *node.restart);

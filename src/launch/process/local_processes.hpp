@@ -13,6 +13,7 @@
 #include "launch/layout.hpp"
 #include "launch/process/child.hpp"
 #include "launch/process/port_holder.hpp"
+#include "launch/process/takeovers.hpp"
 #include "os/descriptor.hpp"
 #include "os/nameless_file.hpp"
 #include "transport/shared_window.hpp"
@@ -72,6 +73,7 @@ class LocalProcesses {
   const std::optional<Deserter>& deserter() const { return deserter_; }
 
   InputGiver& input() { return input_; }
+  Takeovers& takeovers() { return takeovers_; }
   void use(MpiRanks& mpi) { mpi_ = &mpi; }
 
   void start(RunId run, const std::vector<NodeId>& retired);  // Those under an earlier launcher.
@@ -81,6 +83,9 @@ class LocalProcesses {
   // Of a pause, this only does the stopping.
   void strike(const Fault& fault);
   void resume(const Fault& pause);
+  // A stopped node that the job has replaced is never woken, since its program would go on writing
+  // the files that its replacement has finished. These two are for a job that is finishing.
+  void kill_the_replaced();
   void wake_the_stopped();   // But a pause that was asked for lasts its time.
   void pass_on(int signal);  // To every process that has a rank.
   // To every process, and starts none again.
@@ -136,9 +141,9 @@ class LocalProcesses {
     Time gives_up_at = kNever;
 
     bool running() const;
+    bool is_stopped() const;
     bool paused() const { return std::chrono::steady_clock::now() < wakes_at; }
     void signal(int number);
-    void wake();
   };
 
   void start(NodeId number, Node& node, Disk disk);
@@ -151,6 +156,8 @@ class LocalProcesses {
   void try_again(NodeId number, Node& node, Disk disk);
   void learn_rank(Slot& slot) const;
   void kill(Node& node);
+  void kill_if_replaced_and_stopped(Node& node);
+  void wake(Node& node);
   std::optional<Exit> collect(const Node& node, Slot& slot) const;
   void ended(NodeId number, Node& node, Slot& slot, Exit exit);
   void restart_after_death(Node& node);
@@ -194,6 +201,7 @@ class LocalProcesses {
   RankTable ranks_;
   bool fail_fast_;
   InputGiver input_;
+  Takeovers takeovers_{scratch_.folder()};
   MpiRanks* mpi_ = nullptr;  // In a job with --mpi.
   bool job_had_a_map_ = false;
   bool any_ended_ = false;

@@ -20,8 +20,9 @@ constexpr Duration kLongestLagOfAStrike = std::chrono::seconds(2);
 bool was_killed(const Exit& exit) { return exit.status() == Exit{.signal = SIGKILL}.status(); }
 
 // The launcher may hear of a process's end before it hears of the stop that led to it.
-void take_notes_of_the_jobs_end(const bootstrap::Mailbox& mailbox, ProcessNumber process,
+void take_notes_of_the_jobs_end(const bootstrap::Mailbox& mailbox, const ProcessInfo& info,
                                 Exit& exit) {
+  const ProcessNumber process = info.number;
   const auto take = [&](const std::string& note) {
     const int number = mailbox.read_number(note).value_or(0);
     mailbox.remove(note);
@@ -29,6 +30,8 @@ void take_notes_of_the_jobs_end(const bootstrap::Mailbox& mailbox, ProcessNumber
   };
   if (take(bootstrap::Mailbox::saw_stop(process)) != 0) exit.expected = true;
   exit.finishes = {take(bootstrap::Mailbox::finishes(process))};
+  const int exited = take(bootstrap::Mailbox::exited(process));
+  exit.outlived_its_program = exited != 0 && exited != info.pid;
 }
 
 }  // namespace
@@ -118,7 +121,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   const bootstrap::Mailbox mailbox(scratch_.folder());
   exit.expected = slot.doomed;
   if (mpi_ != nullptr) mpi_->judge(slot.process, exit, ending_);
-  take_notes_of_the_jobs_end(mailbox, slot.process.number, exit);
+  take_notes_of_the_jobs_end(mailbox, slot.process, exit);
   finishing_ = finishing_ || exit.finishes.has_finished();
   exit.had_a_call_open = mailbox.take(bootstrap::Mailbox::dying(slot.process.number)).has_value();
   const bool clean = exit.code == 0 && exit.signal == 0 && !exit.had_a_call_open;
@@ -204,6 +207,7 @@ void LocalProcesses::restart_after_death(Node& node) {
 // The restart waits for a rank that has left, unless that calls join() again. It waits for all
 // while they may be saving.
 void LocalProcesses::clear_for_restart(Node& node) {
+  kill_if_replaced_and_stopped(node);
   const bootstrap::Mailbox mailbox(scratch_.folder());
   for (Slot& slot : node.slots) {
     slot.doomed = true;

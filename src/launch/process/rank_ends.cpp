@@ -49,7 +49,8 @@ void RankEnds::succeeded(const ProcessInfo& process, const Exit& exit, std::stri
 
 std::string RankEnds::failed(const ProcessInfo& process, const Exit& exit, std::string story,
                              bool ends_the_others) {
-  const bool is_own_verdict = exit.finishes.has_finished() && !is_death_by_signal(exit);
+  const bool is_own_verdict =
+      exit.finishes.has_finished() && (exit.outlived_its_program || !is_death_by_signal(exit));
   // A death may be reported again after a spare has finished that rank.
   const auto success = succeeded_.find(process.rank);
   if (success != succeeded_.end() && success->second == process.number) succeeded_.erase(success);

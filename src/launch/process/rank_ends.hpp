@@ -6,9 +6,9 @@
 // - Otherwise ends go by a logical clock (Lamport, "Time, clocks, and the ordering of events in a
 //   distributed system", 1978), and last by rank.
 // - A job has finished once a process has seen finish() succeed, unless one has begun a later
-//   join(). No death of a member of that finish() then counts. A code that a process chooses
-//   afterwards does, as when its script's next command fails, and so does a death for which the
-//   launcher has ended the others.
+//   join(). No death of a member of that finish() then counts. A code that it chooses afterwards
+//   does, as does any failure of its script once it has exited, and a death for which the launcher
+//   has ended the others.
 #pragma once
 
 #include <set>

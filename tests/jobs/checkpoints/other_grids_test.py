@@ -27,6 +27,15 @@ class AStoredCheckpoint(JobTest):
         self.assertIn("another `wrap`", self.assertEnds(self.launch(*words), 1))
         self.assertEqual(self.assertEnds(self.launch(*words, "any-grid")).count("passed"), 4)
 
+    def test_is_the_newest_for_all_ranks_alike_or_gives_no_sum(self) -> None:
+        self.built("python")
+        words = "--grid", "1x2", "--fail-fast", "--", sys.executable, SOURCE / "tests/jobs/python/opens_the_newest.py"
+        self.assertEnds(self.launch("--checkpoints", "disk", "--checkpoint-folder", "late", *words))
+        self.assertIn("add up to 4.", self.assertEnds(self.launch(*words, "late", "late")))
+        output = self.assertEnds(self.launch(*words, "late", "early"), 137)
+        self.assertIn("Give all ranks one copy, or a checkpoint's name", output)
+        self.assertNotRegex(output, r"add up to \d")
+
     def test_opens_as_arrays_in_python(self) -> None:
         save(self)
         self.assertIn(", 3 May\n", self.assertEnds(self.spawn(GRIDCAST, "checkpoints", "saved")))

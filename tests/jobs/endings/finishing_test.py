@@ -65,6 +65,16 @@ class Finishing(JobTest):
         self.assertEnds(self.launch(*WITH_SPARES, "--checkpoints", "memory", "--",
                                     self.program("finishes"), 1, "fails"), 3)
 
+    def test_a_crash_of_a_scripts_next_command_fails_the_job(self) -> None:
+        for crash in "sh -c 'kill -SEGV $$'; exit $?", "exec sh -c 'kill -SEGV $$'":
+            self.assertEnds(self.launch("--grid", "2x2", "--checkpoints", "memory", "--", "sh", "-c",
+                                        f'ulimit -c 0; "$0" none none && {crash}', self.program("finishes")),
+                            128 + signal.SIGSEGV)
+
+    def test_a_death_after_the_commit_is_excused_in_a_script_too(self) -> None:
+        self.assertEnds(self.launch("--grid", "2x2", "--checkpoints", "memory", "--", "sh", "-c",
+                                    '"$0" 1 dies; exit $?', self.program("finishes")))
+
     def test_a_scripts_next_program_is_another_job(self) -> None:
         job = self.launch("--grid", "2x2", "--checkpoints", "memory", "--isolation-timeout", "2s", "--", "sh", "-c",
                           '"$0" none none && exec "$0" all kill:started:5', self.program("finishes"))

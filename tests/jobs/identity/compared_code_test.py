@@ -18,7 +18,9 @@ class ComparedModules(JobTest):
         return job.output()
 
     def test_a_newcomer_with_an_edit_kills_no_survivor(self) -> None:
-        self.assertNotIn(REFUSAL, self.output_of("survivors compute", 7))
+        output = self.output_of("survivors compute", 7)
+        self.assertRegex(output, f"rank 1 ends, because it and .*{REFUSAL}")
+        self.assertNotRegex(output, "rank [02] ends")
 
     def test_a_newcomer_with_no_edit_may_call_first(self) -> None:
         self.assertNotIn(REFUSAL, self.output_of("survivors compute", 1))

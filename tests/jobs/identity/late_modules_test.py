@@ -39,13 +39,12 @@ class AModuleLoadedAfterJoin(SharesTest):
         self.replace("physics.py", "GAIN = 7\n")
         self.check_newcomer_is_refused(job)
 
-    def test_is_not_compared_if_it_is_a_library(self) -> None:
+    def test_keeps_a_restarted_rank_out_if_it_is_a_rebuilt_library(self) -> None:
         self.replace("plugin.so", self.program("libgain_1.so").read_bytes())
         script = SCRIPT.replace("share =", '__import__("ctypes").CDLL("./plugin.so"); share =')
         job = self.job_of(script, *self.grid, "--restarts", 1)
         self.replace("plugin.so", self.program("libgain_7.so").read_bytes())
-        self.assert_comes_back(1, job)
-        self.assert_go_on(job, sums={3})
+        self.check_newcomer_is_refused(job)
 
     def test_keeps_a_restarted_rank_out_if_it_was_edited_and_is_loaded_by_its_path(self) -> None:
         load = ('import importlib.util as util; spec = util.spec_from_file_location("physics", "physics.py"); '

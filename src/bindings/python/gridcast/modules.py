@@ -70,6 +70,7 @@ def _note(name: str, file: str, source: Optional[bytes]) -> None:
     _sources[file] = source
     if source is not None:
         held_modules.note(name, source)
+        _native.note_module(os.fsencode(os.path.abspath(file)), os.fsencode(name), source)
 
 
 def _would_import(name: str, file: str) -> bool:

@@ -1,0 +1,26 @@
+// What this process has loaded that the loader knows nothing of, and that must be the same on all
+// ranks (runtime/code_watch.hpp). The list only grows, and so needs no lock that a fork could
+// inherit.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+namespace gridcast::os {
+
+struct NotedLoad {
+  enum class Kind : std::uint8_t { code, newest_checkpoint };
+
+  Kind kind;
+  std::string source;  // A file's absolute path, or what tells a run from others.
+  std::string name;    // For a message.
+  std::uint64_t digest;
+  std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
+  const NotedLoad* earlier = nullptr;
+};
+
+void note_load(NotedLoad load);
+const NotedLoad* latest_load();  // Null if there is none.
+
+}  // namespace gridcast::os
