@@ -1,12 +1,14 @@
 // The subcommands that take a node out of a running job, and bring it back.
 #include <fmt/format.h>
 
+#include <map>
 #include <thread>
 
 #include "bootstrap/mailbox.hpp"
 #include "cli/commands.hpp"
 #include "cli/running_job.hpp"
 #include "launch/files/job_locator.hpp"
+#include "launch/process/retired_nodes.hpp"
 #include "observe/wording.hpp"
 
 namespace gridcast::cli {
@@ -138,6 +140,45 @@ void wait_for_map_without_the_nodes(const Situation& now) {
   }
 }
 
+// A closed port may be that of a node that has crashed, and is about to come back. Only launchers
+// can tell the two apart. A job that was started by hand, or has ended, restarts nothing itself.
+bool is_out_for_good(const Situation& now, NodeId node) {
+  const std::filesystem::path& folder = now.directions.mailbox;
+  if (folder.empty()) return true;
+  if (std::ranges::count(launch::read_retired_nodes(bootstrap::Mailbox(folder)), node) > 0)
+    return true;
+  // A standby hears no such news.
+  return !launch::has_my_launcher(folder) ||
+         !bootstrap::Mailbox(folder).read(bootstrap::Mailbox::kState);
+}
+
+void wait_for_retirement(const Situation& now) {
+  constexpr auto kLongestReturn = 120s;  // The default of `start-timeout`.
+  std::map<NodeId, Time> answered_at;
+  for (const NodeId node : now.nodes) answered_at[node] = Time::clock::now();
+  for (std::vector<NodeId> left = now.nodes; !left.empty(); std::this_thread::sleep_for(200ms)) {
+    const Replies replies = now.ask(left, bootstrap::AskStatus{});
+    std::vector<NodeId> still_in;
+    for (std::size_t at = 0; at < left.size(); ++at) {
+      const bootstrap::AdminReply& reply = replies[at];
+      // One that has crashed and been restarted has forgotten.
+      if (is_member(reply) && reply.status->wish != Wish::retire)
+        now.ask({left[at]}, bootstrap::Retire{});
+      if (has_ended(reply) && is_out_for_good(now, left[at])) continue;
+      still_in.push_back(left[at]);
+      if (!has_ended(reply)) answered_at[left[at]] = Time::clock::now();
+      if (Time::clock::now() > answered_at[left[at]] + kLongestReturn) {
+        throw std::runtime_error(fmt::format(
+            "node {} has ended before it could retire. If it is started again, retire it then",
+            index(left[at])));
+      }
+    }
+    left = std::move(still_in);
+    if (now.is_named() && launch::read_directions(now.options.addresses).run != now.directions.run)
+      now.require_same_attempt();
+  }
+}
+
 int retire(RepairOptions& options) {
   const Situation now(options);
   const std::string news = plan_retirement(now);
@@ -150,20 +191,7 @@ int retire(RepairOptions& options) {
   fmt::print("{}", news);
   std::fflush(stdout);
   if (!options.waits) return 0;
-  for (std::vector<NodeId> left = now.nodes; !left.empty(); std::this_thread::sleep_for(200ms)) {
-    const Replies replies = now.ask(left, bootstrap::AskStatus{});
-    std::vector<NodeId> still_in;
-    for (std::size_t at = 0; at < left.size(); ++at) {
-      const bootstrap::AdminReply& reply = replies[at];
-      // One that has crashed and been restarted has forgotten.
-      if (is_member(reply) && reply.status->wish != Wish::retire)
-        now.ask({left[at]}, bootstrap::Retire{});
-      if (!has_ended(reply)) still_in.push_back(left[at]);
-    }
-    left = std::move(still_in);
-    if (now.is_named() && launch::read_directions(options.addresses).run != now.directions.run)
-      now.require_same_attempt();
-  }
+  wait_for_retirement(now);
   if (now.is_named()) wait_for_map_without_the_nodes(now);
   fmt::print("No process of {} runs any longer.\n", observe::listed_nodes(now.nodes));
   return 0;

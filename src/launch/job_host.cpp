@@ -9,6 +9,7 @@
 #include "launch/files/job_files.hpp"
 #include "launch/files/spool.hpp"
 #include "launch/input/standard_input.hpp"
+#include "launch/mpi/rank_notes.hpp"
 #include "launch/process/held_program.hpp"
 #include "os/unavailable.hpp"
 
@@ -76,6 +77,9 @@ void JobHost::look(bootstrap::Mailbox* mailbox) {
   facts_.order = mailbox != nullptr ? mailbox->stop_order() : std::nullopt;
   facts_.stops_at_checkpoint =
       mailbox != nullptr && mailbox->read(bootstrap::Mailbox::kStopAtCheckpoint);
+  if (job_.mpi != MpiHost::none)
+    facts_.unsaved_end =
+        mailbox != nullptr ? mailbox->read_number(kNoteOfUnsavedEnd) : std::nullopt;
   if (roster_) roster_->read(facts_.roster);
   if (roster_ && is_first_host_) facts_.input = StandardInput::of_this_process().as_offered();
   facts_.now = Time::clock::now();

@@ -42,6 +42,8 @@ struct HostFacts {
   bool stops_at_checkpoint = false;
   RosterNews roster = {};
   InputFacts input = {};  // What the first host has for rank 0.
+  // The exit status of an MPI rank that has not ended as one does that has saved.
+  std::optional<int> unsaved_end = {};
 };
 
 // The hosts and standbys of a job that has the latter.

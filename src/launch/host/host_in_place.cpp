@@ -61,6 +61,8 @@ void HostMachine::take_orders() {
     const std::optional<StopOrder>& order = other.order;
     if (order && (!own.order || order->precedes(*own.order))) own.order = order;
   }
+  if (own.order == MpiAttempt::stop_by_signal() && facts_.unsaved_end)
+    own.order = MpiAttempt::unsaved_stop(*facts_.unsaved_end);
   launch_->ending.order = own.order;
   own.cut_short = own.cut_short || (own.order && !own.idle);
   if (own.order || (own.began && place().any(&LauncherStatus::stopped))) stop();

@@ -41,6 +41,14 @@ StopOrder MpiAttempt::stop_by_signal() {
           StopOrder::Kind::at_checkpoint};
 }
 
+StopOrder MpiAttempt::unsaved_stop(int status) {
+  return {kUnsaved,
+          fmt::format("it had its stop signal, but may not have saved: a rank ended with code {}. "
+                      "It can be resumed from its last restart files",
+                      status),
+          0, StopOrder::Kind::at_checkpoint};
+}
+
 void MpiAttempt::seat_ranks() {
   const JobSpec& job = launcher_.job;
   membership::Decision first{.dead = job.map.dead_nodes()};

@@ -11,6 +11,7 @@
 //    map would, and that map follows them.
 // 4. The loss of a node that has ranks ends the attempt, and the other ranks get no grace period.
 // 5. A request to stop at a checkpoint is an order at once. The ranks then get the stop signal.
+//    Only their exit codes show whether they have saved.
 #pragma once
 
 #include "launch/host/held_place.hpp"
@@ -38,6 +39,9 @@ class MpiAttempt {
   static constexpr int kLostANode = bootstrap::StopOrder::kUnavailable;
   static bootstrap::StopOrder meant_by(bootstrap::StopOrder order);
   static bootstrap::StopOrder stop_by_signal();
+  // It takes that one's place on all machines, since its code comes first.
+  static constexpr int kUnsaved = 74;  // EX_IOERR
+  static bootstrap::StopOrder unsaved_stop(int status);
 
  private:
   bool may_have_a_rival() const;

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "launch/host/meant_run.hpp"
+#include "launch/host/mpi_attempt.hpp"
 #include "launch/host/place_keeper.hpp"
 #include "launch/host/run_pause.hpp"
 
@@ -11,6 +12,10 @@ namespace gridcast::launch {
 namespace {
 
 using namespace std::chrono_literals;
+
+bool is_of_a_pause(std::optional<int> code) {
+  return code == bootstrap::StopOrder::kSaved || code == MpiAttempt::kUnsaved;
+}
 
 bool has_the_end(const HostStanding& host, const DiskReport& of_disk) {
   const DiskReport& own = host.disk.report;
@@ -32,7 +37,7 @@ bool PlaceKeeper::is_paused() const {
 // pause. So if that is on a disk, it ends only with most of the launchers.
 std::optional<int> PlaceKeeper::exit_code_of_run() const {
   const std::optional<int> code = places_.exit_code_of(own_.run);
-  if (code != bootstrap::StopOrder::kSaved) return code;
+  if (!is_of_a_pause(code)) return code;
   bool is_on_a_disk = false;
   std::size_t ending = 0;
   for (HostNumber host = 0; host < names_.size(); ++host) {
@@ -101,8 +106,8 @@ bool PlaceKeeper::tell_of_end(int code) {
   if (own_.run != RunId::none) own_.exit_code = code;
   look();
   const auto is_untold = [&](const HeardHost& it) {
-    const bool is_concerned = it.standing.run == own_.run || (job_.named && it.standing.life != 0 &&
-                                                              code == bootstrap::StopOrder::kSaved);
+    const bool is_concerned =
+        it.standing.run == own_.run || (job_.named && it.standing.life != 0 && is_of_a_pause(code));
     return is_concerned && !it.standing.exit_code && it.silent_for < lost_after_;
   };
   // One that is just recording the end would exit before a letter came, whose messenger would stay.

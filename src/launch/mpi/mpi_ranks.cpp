@@ -7,6 +7,18 @@
 #include "launch/mpi/variables.hpp"
 
 namespace gridcast::launch {
+namespace {
+
+// Of a rank that was asked to stop. A job with no stop signal need not save then, so SIGTERM may
+// end its ranks, and some may see the others go first.
+bool is_unsaved(const Exit& exit, const JobSpec& job) {
+  const int status = exit.status();
+  if (status == 0 || status == bootstrap::StopOrder::kSaved) return false;
+  return given_settings(job).stop_signal != 0 ||
+         (status != Exit{.signal = SIGTERM}.status() && status != MpiAttempt::kLostANode);
+}
+
+}  // namespace
 
 MpiRanks::MpiRanks(asio::io_context& io, const JobSpec& job, const JobLayout& layout,
                    std::filesystem::path folder, std::function<void(std::string)> publish)
@@ -82,9 +94,15 @@ void MpiRanks::judge(const ProcessInfo& process, Exit& exit, bool is_job_ending)
   const bool is_unconfirmed = process.rank == 0 && exit.status() == 0 && !check_of_end_.empty() &&
                               (!checked_ || checked_->status() != 0);
   if (is_unconfirmed && is_job_ending) exit.expected = true;
-  if (process.rank == ProcessInfo::kNoRank || is_job_ending) return;
+  if (process.rank == ProcessInfo::kNoRank) return;
   // A scheduler's warning may have reached the rank before the launcher has passed it on.
-  if (mailbox_.read(bootstrap::Mailbox::kStopAtCheckpoint)) {
+  const bool is_asked_to_stop = mailbox_.read(bootstrap::Mailbox::kStopAtCheckpoint).has_value();
+  if ((is_job_ending || is_asked_to_stop) && is_unsaved(exit, job_) &&
+      !mailbox_.read_number(kNoteOfUnsavedEnd)) {
+    mailbox_.leave_number(kNoteOfUnsavedEnd, exit.status());
+  }
+  if (is_job_ending) return;
+  if (is_asked_to_stop) {
     exit.expected = true;
     return void(mailbox_.order_stop(MpiAttempt::stop_by_signal()));
   }

@@ -14,6 +14,9 @@ enum class MpiStage : std::uint8_t { none, initialized, finalized };
 // join.
 inline constexpr const char* kNoteOfSpares = "mpi-has-spares";
 
+// The launcher's: the exit status of the first rank that a stop has ended, perhaps unsaved.
+inline constexpr const char* kNoteOfUnsavedEnd = "mpi-unsaved-end";
+
 // It is a number, so that a full disk has room for it.
 inline std::string note_of_mpi_stage(Rank rank) { return fmt::format("mpi-stage-{}", rank); }
 

@@ -1,5 +1,6 @@
 // A job's program, which the launcher's process holds open. So a node that is restarted, or a
 // standby that takes a place, runs the job's build even if the file has been replaced or removed.
+// An open file does not outlast a removal on NFS 3, or being written over, so it keeps a copy too.
 //
 // A script cannot be started so, since its interpreter opens it by its name. One that has changed
 // is refused by the other nodes (bootstrap/job_config.hpp), as is a changed program in a wrapper.
@@ -34,14 +35,18 @@ class HeldProgram {
  private:
   using Stamp = std::tuple<dev_t, ino_t, off_t, time_t, long>;
   struct Build {
+    explicit Build(os::Descriptor opened = {});
+    bool is_intact();
+
     os::Descriptor file;
     Stamp stamp;
+    os::Descriptor copy;  // Of an executable. `file` is preferred, since $ORIGIN is its folder.
     std::optional<std::uint64_t> known_digest = {};
     std::uint64_t digest();
   };
 
   explicit HeldProgram(std::string path);
-  static Stamp stamp_of(int file, const char* path = "");
+  static Stamp stamp_of(const os::Descriptor& file);
 
   std::string path_;
   std::shared_ptr<Build> newest_;

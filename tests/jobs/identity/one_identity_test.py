@@ -136,6 +136,18 @@ class AfterARebuild(IdentityTest):
     def test_a_standby_runs_the_attempts_build(self) -> None:
         self.check_standby("resume")
 
+    def test_a_standby_runs_the_jobs_build_though_the_file_has_lost_it(self) -> None:
+        """On NFS 3 any rebuild does that. Here the standby has a file of its own, which is written over."""
+        self.flags = "--may-differ", "PWD", *self.standby()
+        model = self.build("odd/model", gain=1)
+        self.replace("odd/key-3", self.key.read_bytes())
+        standby = self.on(3, "run", cwd=self.folder / "odd")
+        hosts = self.under_way("run")
+        standby.must_say("stands by")
+        model.write_bytes(self.build("rebuilt", gain=7).read_bytes())
+        hosts[2].end()
+        self.assert_go_on(standby, sums={3})
+
     def test_a_reboot_brings_an_attempt_with_the_new_build_on_all_machines(self) -> None:
         *others, lost = self.under_way("resume")
         self.build("model", gain=7)

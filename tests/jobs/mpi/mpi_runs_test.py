@@ -11,7 +11,7 @@ from pathlib import Path
 
 from harness import GRIDCAST, PATIENCE, SOURCE, JobTest, Process, main, unsanitized, wait_until, within
 
-SAVED = 75
+UNSAVED, SAVED = 74, 75
 # The newest step of which all four ranks have a file.
 PREPARE = ("ls | sed -n 's/^restart-\\(.*\\)-.*/\\1/p' | sort -n | uniq -c"
            " | awk '$1 == 4 { step = $2 } END { print step + 0 }' | tee start")
@@ -277,6 +277,23 @@ class ANamedMpiRun(MpiTest):
         self.resume([2])
         for process in self.running.values():
             self.assertNotIn("begins from", self.assertEnds(process, 1))
+
+    def assert_stops_unsaved(self, why: str) -> None:
+        self.resume(range(2))
+        self.assert_gains_steps()
+        self.assertEnds(self.spawn(GRIDCAST, "stop", "--at-checkpoint", "state-0"))
+        for process in self.running.values():
+            self.assertIn(f"may not have saved: {why}", self.assertEnds(process, UNSAVED))
+
+    def test_does_not_give_75_if_its_stop_signal_kills_the_model(self) -> None:
+        self.create(2, "--stop-signal", "USR2")
+        self.assert_stops_unsaved("a rank ended with code")
+        self.resume(range(2))
+        self.assert_finishes_with_the_same_bits()
+
+    def test_does_not_give_75_if_the_model_is_too_slow_to_save(self) -> None:
+        self.create(2, "--grace-period", "500ms", words=["slow"])
+        self.assert_stops_unsaved("a rank ended with code 137")
 
     def test_saves_on_slurms_warning_and_goes_on_once_it_is_requeued(self) -> None:
         self.create(1)

@@ -1,7 +1,5 @@
 """The scripts for Slurm, under a real one of their own that warns a job, or loses one of its machines."""
 
-import re
-
 from harness import GRIDCAST, SOURCE, main
 from shares_harness import SharesTest
 
@@ -47,7 +45,7 @@ class ANamedRunUnderSlurm(SlurmTest):
         wrapper = 'env --default-signal sleep 1000 & "$0"; kill -0 $! && echo the helper lives'
         output = self.requeued_after("scancel --batch --signal USR1 $job", "sh", "-c", wrapper, self.program("steered"))
         self.assertIn("it has saved to disk", output)
-        self.assertEqual(re.findall(r"attempt (\d+) of run sea begins", output), ["1"], output)
+        self.assertEqual(output.count("] restored"), 2, output)
         self.assertEqual(output.count("the helper lives"), 2, output)
 
     def test_is_requeued_when_the_machine_of_its_script_shuts_down(self) -> None:

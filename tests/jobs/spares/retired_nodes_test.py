@@ -21,6 +21,21 @@ class ARetiredNode(SteeredRun):
         self.start(2, "--event-log", "events").must_say("confirmed")
         self.assertNotRegex((self.folder / "events").read_text(), r'"node": ?6\b')
 
+    def test_is_awaited_though_it_crashes_before_the_save_and_is_restarted(self) -> None:
+        self.plan(2, "--spares", 1, "--restarts", 1, columns=3)
+        self.under_way("run")
+        self.stop_saving()
+        retire = self.on(0, "retire", "--wait", 1)
+        retire.must_say("in the next blocking save")
+        self.steer("no-join")
+        os.kill(self.process_of(1), signal.SIGKILL)
+        self.machines[0].must_say("is being restarted")
+        self.assertIsNone(retire.exit_code(2), retire.output())
+        self.allow("no-join")
+        self.allow("no-saves")
+        self.assertEnds(retire)
+        self.assertTrue(self.machines[0].says("node 1 has retired"), self.output())
+
     def test_stays_out_when_a_crashed_one_is_rejoined(self) -> None:
         self.retire_node_6("run")
         run = self.must_end(self.on(0, "status", "--run")).strip()
