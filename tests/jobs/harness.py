@@ -1,7 +1,7 @@
 """Whole jobs at the library's edges: under a launcher, on several "machines", or started by hand.
 
 A failed assertion says that a promise was broken. Any other exception, such as CannotRun, says that
-the case could not be set up. Only the first is what a `known_issue` expects.
+the case could not be set up. A `known_issue` expects only the assertion that stands in its `symptom`.
 """
 import contextlib
 import functools
@@ -32,7 +32,7 @@ class Shown(AssertionError):
 
 
 @contextlib.contextmanager
-def symptom(pattern: str = ""):
+def symptom(pattern: str):
     """Stands round the one assertion that an open bug makes fail, with a message that matches `pattern`."""
     try:
         yield
@@ -43,7 +43,8 @@ def symptom(pattern: str = ""):
 
 
 def known_issue(heading, *, trigger, effect, way_round, cause=""):
-    """Makes the mark for the tests of a bug that is still open. They are expected to fail.
+    """Makes the mark for the tests of a bug that is still open. They are expected to fail, but only
+    within a `symptom`.
 
     One whose bug happens to hide is skipped, unless KNOWN_ISSUES_MUST_SHOW is set.
 
@@ -57,7 +58,7 @@ def known_issue(heading, *, trigger, effect, way_round, cause=""):
         def expecting_failure(self):
             try:
                 test(self)
-            except AssertionError as shown:
+            except Shown as shown:
                 print(f"The known issue showed: {shown}")
                 return
             hidden = (f"This known issue did not show: {trigger} {effect}\n"

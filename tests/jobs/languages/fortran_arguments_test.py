@@ -28,19 +28,22 @@ RIGHT, REFUSED, CRASHED = "right", "refused", "a crash of the compiler"
 NAME = "character(8)"
 
 loses_the_spacing = known_issue(
-    "compiler's bug",
+    "wrong result",
+    cause="compiler",
     trigger="gfortran passes a pointer such as `field => cells%salt` to your own dummy argument `x(:)`, or "
             "`cells%salt` to one of `class(*)`.",
     effect="It loses the spacing, so a call on `x` moves other parts of `cells`.",
     way_round="Pass `cells%salt` itself, to a dummy argument of its own type.")
 deferred_length = known_issue(
-    "compiler's bug",
+    "wrong result",
+    cause="compiler",
     trigger="gfortran passes a section of a deferred-length character array, such as `names(2:3)`, or a component "
             "`character(:), pointer :: names(:)`.",
     effect="The section has the wrong address, and the component the wrong length. The call moves the wrong strings.",
     way_round="Pass the whole array, or the pointer's target.")
 reads_other_parts = known_issue(
-    "compiler's bug",
+    "wrong result",
+    cause="compiler",
     trigger="gfortran is given `associate (a => view%salts)` for a pointer to a part, or in version 12 "
             "`grid(salts=cells%salt)` for an allocatable component.",
     effect="The program itself then reads other parts of `cells`, and gives a call those.",
@@ -169,33 +172,39 @@ class FortranArguments(FortranTest):
         self.expect(Argument("state%swell%re", "real(long)"), verdict)
 
     @shows_only_with("gfortran", newest=13)
-    @known_issue("compiler's bug", trigger="gfortran 12 or 13 passes an array's imaginary parts, `waves%im`.",
+    @known_issue("hang or refusal", cause="compiler",
+                 trigger="gfortran 12 or 13 passes an array's imaginary parts, `waves%im`.",
                  effect="The compiler crashes.", way_round="Copy them into an array of their own.")
     def test_imaginary_parts_are_moved(self) -> None:
         verdict = self.verdict(COPIES | SUMS, Argument("waves%im"))
         if verdict not in (RIGHT, CRASHED):
             raise CannotRun(verdict)
-        self.assertEqual(verdict, RIGHT)
+        with symptom("^'a crash of the compiler' != "):
+            self.assertEqual(verdict, RIGHT)
 
     @shows_only_with("gfortran")
     @loses_the_spacing
     def test_a_pointer_to_a_part_may_pass_through_a_dummy_argument(self) -> None:
-        self.expect_a_broadcast(Argument("view%salts", target="cells%salt"), "call share(@)")
+        with symptom(r"wrong' not found in \('right', 'refused'\)"):
+            self.expect_a_broadcast(Argument("view%salts", target="cells%salt"), "call share(@)")
 
     @shows_only_with("gfortran")
     @loses_the_spacing
     def test_a_part_may_pass_through_a_polymorphic_dummy_argument(self) -> None:
-        self.expect_a_broadcast(Argument("cells%salt"), "call share_any(@)", "call imitate_any(@)")
+        with symptom(r"wrong' not found in \('right', 'refused'\)"):
+            self.expect_a_broadcast(Argument("cells%salt"), "call share_any(@)", "call imitate_any(@)")
 
     @shows_only_with("gfortran")
     @deferred_length
     def test_a_section_of_a_deferred_length_array_moves_its_own_elements(self) -> None:
-        self.expect_a_broadcast(Argument("state%titles(2:3)", NAME, (2,)))
+        with symptom(r"wrong' not found in \('right', 'refused'\)"):
+            self.expect_a_broadcast(Argument("state%titles(2:3)", NAME, (2,)))
 
     @shows_only_with("gfortran")
     @deferred_length
     def test_a_deferred_length_pointer_component_moves_its_strings(self) -> None:
-        self.expect_a_broadcast(Argument("deferred%names", NAME, target="cells%name"))
+        with symptom(r"wrong' not found in \('right', 'refused'\)"):
+            self.expect_a_broadcast(Argument("deferred%names", NAME, target="cells%name"))
 
     def expect_the_salts(self, way: str) -> None:
         for job in self.jobs(PROGRAMS / "misdescribed.f90", way, grid="1x1"):

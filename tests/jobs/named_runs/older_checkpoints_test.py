@@ -5,7 +5,7 @@ import os
 import re
 import shutil
 
-from harness import known_issue, main, wait_until, within
+from harness import known_issue, main, symptom, wait_until, within
 from named_runs.named_runs_test import NOT_FINISHED, STOPPED, NamedRunTest
 from network.sites_test import Site
 from troubled_run import TroubledRun
@@ -162,7 +162,8 @@ class ASmallDisk(TroubledRun, Site):
         listed.mkdir(parents=True)
         os.mkfifo(listed / "description")  # Nobody writes to it, so to open it hangs.
         self.start_all()
-        self.wait_for(lambda: self.last("confirmed") >= 10, unless="no room|No space")
+        with symptom("^(no room|No space)$"):
+            self.wait_for(lambda: self.last("confirmed") >= 10, unless="no room|No space")
 
     def test_is_never_filled_with_kept_ones_so_the_program_can_write_there_too(self) -> None:
         self.plan(3, "--keep", 5, "--keep-interval", "0s", columns=2)
