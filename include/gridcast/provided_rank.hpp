@@ -6,6 +6,8 @@
 
 namespace gridcast::ofi {
 
+using ReceiveNumber = std::uint64_t;
+
 class ProvidedRank {
  public:
   // The provider makes no collective on it before finish().
@@ -19,6 +21,10 @@ class ProvidedRank {
   // Returns once no other thread is working through completions that it has read by now. Meanwhile
   // it calls `poll`, which must have the host read.
   virtual void await_handlers(void (*poll)()) = 0;
+  // The last receive from any rank that this thread has begun since its last call of this.
+  virtual std::optional<ReceiveNumber> take_receive_from_any_rank() = 0;
+  // Cancels that receive, as the host would. False if it has had its message.
+  virtual bool withdraw(ReceiveNumber receive) = 0;
   // The program has made its last call. Returns once all ranks have, and meanwhile calls `poll`.
   virtual void finish(void (*poll)()) = 0;
   // As when a message has failed so. It does not return.

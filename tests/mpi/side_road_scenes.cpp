@@ -338,6 +338,77 @@ void spawn() {
   check_sum(MPI_COMM_WORLD, 1);
 }
 
+// Two long transfers are on their way at once, in each direction.
+void long_halos() {
+  constexpr int kCount = 30'000;
+  for (const int stride : {1, 2}) {
+    const Ints edge = values_of(rank, stride * kCount);
+    Ints halos(std::size_t{2} * kCount);
+    Ints fetched(halos.size());
+    MPI_Datatype type = every(stride, kCount);
+    MPI_Win window = MPI_WIN_NULL;
+    MPI_Win_create(halos.data(), MPI_Aint{8} * kCount, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    MPI_Win_fence(0, window);
+    MPI_Put(edge.data(), 1, type, next, 0, kCount, MPI_INT, window);
+    MPI_Accumulate(edge.data(), 1, type, previous, kCount, kCount, MPI_INT, MPI_SUM, window);
+    MPI_Win_fence(0, window);
+    MPI_Get(fetched.data(), kCount, MPI_INT, next, 0, kCount, MPI_INT, window);
+    MPI_Get(&fetched[kCount], kCount, MPI_INT, previous, kCount, kCount, MPI_INT, window);
+    MPI_Win_fence(0, window);
+    for (const int first : {0, kCount})
+      check(picked(fetched, 1, kCount, first) == picked(edge, stride, kCount));
+    MPI_Win_free(&window);
+    MPI_Type_free(&type);
+  }
+}
+
+// Rank 0 cancels receives from any rank, mostly too late, while the others use its window.
+void late_cancels_of_receives_from_any_rank() {
+  constexpr int kRounds = 300;
+  int counter = 0;
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Win_create(&counter, 4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  MPI_Win_lock_all(0, window);
+  for (int round = 0; rank != 0 && round < kRounds; ++round) {
+    const int one = 1;
+    int old = 0;
+    MPI_Fetch_and_op(&one, &old, MPI_INT, 0, 0, MPI_SUM, window);
+    MPI_Send(&round, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+    MPI_Win_flush(0, window);
+  }
+  Ints received(size);
+  for (int left = rank == 0 ? (size - 1) * kRounds : 0; left > 0;) {
+    int round = -1;
+    int is_cancelled = 0;
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Status status;
+    MPI_Irecv(&round, 1, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &request);
+    std::this_thread::sleep_for(100us);
+    MPI_Cancel(&request);
+    MPI_Wait(&request, &status);
+    MPI_Test_cancelled(&status, &is_cancelled);
+    if (is_cancelled != 0) continue;
+    check(round == received.at(status.MPI_SOURCE)++);
+    --left;
+  }
+  MPI_Win_unlock_all(window);
+  MPI_Win_free(&window);
+  check(counter == (rank == 0 ? (size - 1) * kRounds : 0));
+}
+
+void matched_receive_of_a_padded_type() {
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+  MPI_Datatype padded = MPI_DATATYPE_NULL;
+  MPI_Type_create_resized(MPI_INT, 0, 8, &padded);
+  MPI_Message message = MPI_MESSAGE_NULL;
+  Ints room(2);
+  MPI_Send(&rank, 1, MPI_INT, next, 0, copy);
+  MPI_Mprobe(MPI_ANY_SOURCE, 0, copy, &message, MPI_STATUS_IGNORE);
+  MPI_Mrecv(room.data(), 1, committed(padded), &message, MPI_STATUS_IGNORE);
+  check(room[0] == previous);
+}
+
 // As a model that saves on SIGTERM.
 void go_on_after(void (*fail)()) {
   std::signal(SIGTERM, SIG_IGN);
@@ -368,6 +439,9 @@ int main(int argc, char** argv) {
       {"abort", [] { go_on_after([] { MPI_Abort(MPI_COMM_WORLD, 7); }); }},
       {"fatal_error",
        [] { go_on_after([] { MPI_Comm_call_errhandler(MPI_COMM_WORLD, MPI_ERR_OTHER); }); }},
+      {"long_halos", long_halos},
+      {"late_cancels_of_receives_from_any_rank", late_cancels_of_receives_from_any_rank},
+      {"matched_receive_of_a_padded_type", matched_receive_of_a_padded_type},
       {"spawn", spawn}};
   const std::string name = argv[1];
   int level = name.starts_with("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;

@@ -59,6 +59,15 @@ class SideRoads(ProviderTest):
         self.assertNotIn("has run on", self.assertEnds(self.run_mpi(scenes, "abort", flags=PAIR), 7))
         self.assertNotIn("has run on", self.failure_of(self.run_mpi(scenes, "fatal_error", flags=PAIR)))
 
+    def test_several_long_one_sided_transfers_may_be_on_their_way(self) -> None:
+        self.play("long_halos", flags=SQUARE)
+
+    def test_a_cancel_that_comes_too_late_spoils_no_later_receive(self) -> None:
+        self.play("late_cancels_of_receives_from_any_rank", flags=SQUARE)
+
+    def test_a_message_that_was_probed_from_any_rank_goes_into_a_padded_type(self) -> None:
+        self.play("matched_receive_of_a_padded_type", flags=PAIR)
+
 
 if __name__ == "__main__":
     main()

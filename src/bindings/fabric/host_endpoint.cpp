@@ -24,6 +24,8 @@ constexpr std::chrono::nanoseconds kShortestSleep = 100us;
 constexpr std::chrono::nanoseconds kLongestSleep = 2ms;
 constexpr std::chrono::nanoseconds kWaitBeforeRelease = 1ms;  // See transfers.hpp.
 
+thread_local std::optional<ReceiveNumber> receive_from_any_rank;
+
 bool has_drop_in() {
   return std::ranges::any_of(
       std::array{"libgridcast_openmpi.so", "libgridcast_mpich.so"},
@@ -81,7 +83,10 @@ ssize_t HostEndpoint::receive(const Posting& posting) {
       take_news(lock, 0ns);
     }
     note_start();
-    return transfers_.receive(posting);
+    const bool is_from_any_rank =
+        posting.peer == FI_ADDR_UNSPEC && (posting.flags & (FI_MSG | FI_CLAIM)) == 0;
+    if (is_from_any_rank) receive_from_any_rank = ++last_receive_;
+    return transfers_.receive(posting, is_from_any_rank ? last_receive_ : 0);
   }
   // A host that probes in a loop finds an answer in each read(), which therefore moves nothing.
   advance(lock, /*may_sleep=*/false);
@@ -99,11 +104,25 @@ void HostEndpoint::cancel(void* context) {
   transfers_.completions().put_first(context);
 }
 
-void HostEndpoint::open_remote_memory() {
+std::optional<ReceiveNumber> HostEndpoint::take_receive_from_any_rank() {
+  return std::exchange(receive_from_any_rank, std::nullopt);
+}
+
+bool HostEndpoint::withdraw(ReceiveNumber receive) {
+  return with_transfers([=](Transfers& transfers) { return transfers.withdraw(receive); });
+}
+
+std::uint64_t HostEndpoint::ended_accesses() {
+  const std::lock_guard lock(mutex_);
+  return remote_ ? remote_->ended() : 0;
+}
+
+void HostEndpoint::open_remote_memory(bool has_own_endpoint) {
   Communicator accesses = duplicate(world_, "accesses");
   Communicator bodies = duplicate(world_, "bodies");
   const std::lock_guard lock(mutex_);
-  remote_.emplace(std::move(accesses), std::move(bodies));
+  remote_.emplace(std::move(accesses), std::move(bodies),
+                  has_own_endpoint ? ended_accesses_ : transfers_.completions());
 }
 
 void HostEndpoint::start_access(const RemoteAccess& access, std::span<std::byte> local, Rank target,
@@ -116,9 +135,8 @@ void HostEndpoint::start_access(const RemoteAccess& access, std::span<std::byte>
 // Open MPI mostly reads the other queue in the same turn, but not while it flushes its accesses.
 ssize_t HostEndpoint::read_accesses(fi_cq_entry* out, std::size_t most) {
   std::unique_lock lock(mutex_);
-  RemoteMemory& remote = remote_.value();
-  if (remote.completions().empty() && !remote.is_idle()) advance(lock, /*may_sleep=*/false);
-  return remote.completions().read(out, most);
+  if (ended_accesses_.empty() && !remote_.value().is_idle()) advance(lock, /*may_sleep=*/false);
+  return ended_accesses_.read(out, most);
 }
 
 void HostEndpoint::note_start() {
@@ -127,7 +145,7 @@ void HostEndpoint::note_start() {
 }
 
 bool HostEndpoint::has_completions() {
-  return !transfers_.completions().empty() || (remote_ && !remote_->completions().empty());
+  return !transfers_.completions().empty() || !ended_accesses_.empty();
 }
 
 bool HostEndpoint::is_idle() {

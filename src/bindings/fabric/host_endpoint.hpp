@@ -29,6 +29,8 @@ class HostEndpoint final : public ProvidedRank {
   }
   std::chrono::nanoseconds idle_time() override;
   void await_handlers(void (*poll)()) override;
+  std::optional<ReceiveNumber> take_receive_from_any_rank() override;
+  bool withdraw(ReceiveNumber receive) override;
   void finish(void (*poll)()) override;
   void end_attempt(const Outcome& failure) override { ofi::end_attempt(failure); }
 
@@ -42,8 +44,10 @@ class HostEndpoint final : public ProvidedRank {
   void cancel(void* context);
   ssize_t read(fi_cq_tagged_entry* out, std::size_t most);  // As fi_cq_read().
 
-  // These are for RemoteMemory's endpoint. The first is collective over the job.
-  void open_remote_memory();
+  // These are for RemoteMemory. The first is collective over the job. Unless it has an endpoint of
+  // its own, its completions come with those of messages.
+  void open_remote_memory(bool has_own_endpoint);
+  std::uint64_t ended_accesses();
   void start_access(const RemoteAccess& access, std::span<std::byte> local, Rank target,
                     void* context);
   ssize_t read_accesses(fi_cq_entry* out, std::size_t most);
@@ -69,11 +73,13 @@ class HostEndpoint final : public ProvidedRank {
 
   std::mutex mutex_;
   Transfers transfers_{world_, untagged_};
+  Completions ended_accesses_;
   std::optional<RemoteMemory> remote_;
   std::vector<void*> labels_;  // Only to keep its memory.
   bool is_busy_ = false;       // Something has begun or ended since the last read.
   int turns_of_host_ = 0;      // So many reads return at once before the next that sleeps.
   std::optional<Clock::time_point> idle_since_;
+  ReceiveNumber last_receive_ = 0;
   std::uint64_t reads_ = 0;
   std::thread::id handler_;  // The thread that made the last read, if that found completions.
 };

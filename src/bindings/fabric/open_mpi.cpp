@@ -21,9 +21,9 @@ bool host_version_starts_with(std::string_view start) {
   return version.starts_with(start);
 }
 
-bool host_is_open_mpi() { return host_version_starts_with("Open MPI"); }
-
 }  // namespace
+
+bool host_is_open_mpi() { return host_version_starts_with("Open MPI"); }
 
 void require_drop_in_for(std::string_view call) {
   static const bool is_needed = [] {

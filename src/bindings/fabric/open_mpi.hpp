@@ -9,6 +9,7 @@ namespace gridcast::ofi {
 // if the host is Open MPI, and this thread's `call` has not come through the drop-in.
 void require_drop_in_for(std::string_view call);
 
+bool host_is_open_mpi();
 // The other hosts make their one-sided calls of messages.
 bool host_needs_remote_memory();
 

@@ -151,6 +151,10 @@ fi_ops_rma access_calls{
                uint64_t, void* context) {
       return start_access({Kind::read, address, size}, bytes_at(room, size), target, context);
     },
+    .readmsg = [](fid_ep*, const fi_msg_rma* it, uint64_t) {
+      const std::span<std::byte> room = bytes_of(*it);
+      return start_access({Kind::read, it->rma_iov->addr, room.size()}, room, it->addr, it->context);
+    },
     .write = [](fid_ep*, const void* bytes, size_t size, void*, fi_addr_t target, uint64_t address,
                 uint64_t, void* context) {
       return start_access({Kind::write, address, size}, bytes_at(bytes, size), target, context);
@@ -254,9 +258,12 @@ fi_ops_cq queue_calls{.size = sizeof(fi_ops_cq), .read = read_completions, .read
 fi_ops_cq access_queue_calls{.size = sizeof(fi_ops_cq),
                              .read = read_accesses,
                              .readerr = [](auto... /*arguments*/) { return ssize_t{-FI_EAGAIN}; }};
-// MPICH opens one for one-sided transfers, which it is not offered.
-fi_ops_cntr counter_calls{.size = sizeof(fi_ops_cntr),
-                          .read = [](fid_cntr* /*counter*/) { return std::uint64_t{0}; }};
+// MPICH counts its reads, and polls the queue between its waits for them.
+fi_ops_cntr counter_calls{
+    .size = sizeof(fi_ops_cntr),
+    .read =
+        [](fid_cntr* /*counter*/) { return endpoint == nullptr ? 0 : endpoint->ended_accesses(); },
+    .wait = [](auto... /*arguments*/) { return -FI_ETIMEDOUT; }};
 
 // The objects have no state, so one of each will do.
 fid_av the_addresses{{FI_CLASS_AV, nullptr, &plain_calls}, &address_calls};
@@ -268,6 +275,7 @@ fid_ep the_endpoint{.fid = {FI_CLASS_EP, nullptr, &closing_calls},
                     .ops = &option_calls,
                     .cm = &name_calls,
                     .msg = &untagged_calls,
+                    .rma = &access_calls,
                     .tagged = &tagged_calls};
 fid_ep the_access_endpoint{.fid = {FI_CLASS_EP, nullptr, &plain_calls},
                            .ops = &option_calls,
@@ -284,12 +292,12 @@ int give(Object& object, Object** out, void* context) {
 
 // Whichever opens first joins the job, and the one for messages leaves it.
 int open_endpoint(fid_domain* /*domain*/, fi_info* info, fid_ep** out, void* context) try {
-  const bool is_for_messages = (info->caps & FI_RMA) == 0;
+  const bool is_for_messages = (info->caps & FI_TAGGED) != 0;
   if (is_for_messages && std::exchange(carries_messages, true))
     refuse_job("the MPI wants a second libfabric endpoint for messages, and a rank has only one");
   rank_process = ::getpid();
   if (endpoint == nullptr) endpoint = new HostEndpoint;
-  if (!is_for_messages) endpoint->open_remote_memory();
+  if ((info->caps & FI_RMA) != 0) endpoint->open_remote_memory(!is_for_messages);
   return give(is_for_messages ? the_endpoint : the_access_endpoint, out, context);
 } catch (const std::exception& error) {
   // The host would go on to look for some other network.
@@ -315,7 +323,14 @@ fi_ops_domain domain_calls{
     .poll_open = kDecline,
     .stx_ctx = kDecline,
     .srx_ctx = kDecline};
-fi_ops_mr region_calls{sizeof(fi_ops_mr), kDecline, kDecline,
+// MPICH's way. It gets no region to write in, and so goes on making its windows of messages.
+int give_region_to_read(fid_t /*domain*/, const void* /*start*/, size_t /*size*/, uint64_t access,
+                        uint64_t /*offset*/, uint64_t /*key*/, uint64_t /*flags*/, fid_mr** out,
+                        void* context) {
+  return (access & FI_REMOTE_WRITE) != 0 ? -FI_ENOSYS : give(the_region, out, context);
+}
+
+fi_ops_mr region_calls{sizeof(fi_ops_mr), give_region_to_read, kDecline,
                        [](fid_t /*domain*/, const fi_mr_attr* kind, uint64_t /*flags*/,
                           fid_mr** out) { return give(the_region, out, kind->context); }};
 fid_domain the_domain{{FI_CLASS_DOMAIN, nullptr, &plain_calls}, &domain_calls, &region_calls};
@@ -332,11 +347,13 @@ constexpr std::uint64_t kForAccesses =
 
 // Those of the endpoint that meets the hints, or 0.
 std::uint64_t capabilities_for(const fi_info* hints) {
-  if (hints == nullptr) return kForMessages;
+  // MPICH 5.0 spoils a long one-sided message that has to wait its turn, unless that is read.
+  const std::uint64_t usual = kForMessages | (host_is_open_mpi() ? 0 : kForAccesses & ~FI_ATOMIC);
+  if (hints == nullptr) return usual;
   // If it offered other types of endpoint, libfabric would stack its own providers on it.
   const fi_ep_type type = hints->ep_attr == nullptr ? FI_EP_UNSPEC : hints->ep_attr->type;
   if (type != FI_EP_RDM && type != FI_EP_UNSPEC) return 0;
-  if ((hints->caps & ~kForMessages) == 0) return kForMessages;
+  if ((hints->caps & ~usual) == 0) return usual;
   return (hints->caps & ~kForAccesses) == 0 && host_needs_remote_memory() ? kForAccesses : 0;
 }
 
@@ -359,7 +376,8 @@ int describe(uint32_t /*version*/, const char* /*node*/, const char* /*service*/
                     .op_flags = FI_COMPLETION,
                     .msg_order = FI_ORDER_SAS,
                     .size = kQueueLength,
-                    .iov_limit = 1};
+                    .iov_limit = 1,
+                    .rma_iov_limit = 1};
   *info->rx_attr = {.caps = capabilities,
                     .op_flags = FI_COMPLETION,
                     .msg_order = FI_ORDER_SAS,
@@ -376,7 +394,7 @@ int describe(uint32_t /*version*/, const char* /*node*/, const char* /*service*/
                         .data_progress = FI_PROGRESS_MANUAL,
                         .resource_mgmt = FI_RM_ENABLED,
                         .av_type = FI_AV_MAP,
-                        .mr_mode = capabilities == kForAccesses ? FI_MR_VIRT_ADDR : 0,
+                        .mr_mode = (capabilities & FI_RMA) != 0 ? FI_MR_VIRT_ADDR : 0,
                         .cq_data_size = sizeof(std::uint64_t),
                         .cq_cnt = 1,
                         .ep_cnt = 1,

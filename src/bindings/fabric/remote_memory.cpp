@@ -64,6 +64,7 @@ void RemoteMemory::start(RemoteAccess access, std::span<std::byte> local, Rank t
                          void* context) {
   access.number = ++last_number_;
   Step& answer = add_step(access, [this, context](const RemoteAccess& /*access*/) {
+    ++ended_;
     completions_.add({{.op_context = context}});
   });
   std::span<std::byte> room = access.kind == Kind::write ? std::span<std::byte>() : local;

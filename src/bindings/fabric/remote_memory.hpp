@@ -1,5 +1,5 @@
-// libfabric's reads, writes and atomics, on which alone Open MPI 5 can make windows. They have an
-// endpoint and a completion queue of their own. The caller holds the rank's lock.
+// libfabric's reads, writes and atomics, on which alone Open MPI 5 can make windows. MPICH makes
+// them of messages, but only reads get a long one across safely. The caller holds the rank's lock.
 //
 //   origin                         target, whenever it is inside MPI
 //   the access, on `accesses` ->
@@ -32,12 +32,12 @@ struct RemoteAccess {
 
 class RemoteMemory {
  public:
-  RemoteMemory(Communicator accesses, Communicator bodies)
-      : accesses_(std::move(accesses)), bodies_(std::move(bodies)) {}
+  RemoteMemory(Communicator accesses, Communicator bodies, Completions& completions)
+      : accesses_(std::move(accesses)), bodies_(std::move(bodies)), completions_(completions) {}
 
   // `local` is a write's source, or else where the answer goes. An atomic need have none.
   void start(RemoteAccess access, std::span<std::byte> local, Rank target, void* context);
-  Completions& completions() { return completions_; }
+  std::uint64_t ended() const { return ended_; }  // Of those that it has started.
 
   const Communicator& accesses() const { return accesses_; }
   bool take_access();          // Returns whether one had come.
@@ -59,7 +59,8 @@ class RemoteMemory {
 
   Communicator accesses_;
   Communicator bodies_;
-  Completions completions_;
+  Completions& completions_;
+  std::uint64_t ended_ = 0;
   std::unordered_map<void*, std::unique_ptr<Step>> steps_;
   std::uint64_t last_number_ = 0;
 };

@@ -89,14 +89,15 @@ void Transfers::release_short_sends() {
   }
 }
 
-ssize_t Transfers::receive(const Posting& posting) {
+ssize_t Transfers::receive(const Posting& posting, std::uint64_t number) {
   if ((posting.flags & FI_MSG) != 0) {
     untagged_buffers_.push_back(posting);
   } else if ((posting.flags & FI_CLAIM) != 0) {
     return receive_claimed(posting);
   } else {
-    start_receive(open(posting, FI_RECV), tagged_, posting.buffer, rank_at(posting.peer),
-                  posting.tags);
+    Open& receive = open(posting, FI_RECV);
+    receive.number = number;
+    start_receive(receive, tagged_, posting.buffer, rank_at(posting.peer), posting.tags);
   }
   return 0;
 }
@@ -216,6 +217,12 @@ void Transfers::cancel(void* context) {
     open.is_cancelled = true;
     return;
   }
+}
+
+bool Transfers::withdraw(std::uint64_t number) {
+  const auto open = std::ranges::find(open_, number, &Open::number);
+  if (open == open_.end() || open->is_cancelled) return false;
+  return open->is_cancelled = open->request.value().cancel();
 }
 
 bool Transfers::is_receiving_for(const void* context) const {

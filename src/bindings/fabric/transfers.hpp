@@ -39,9 +39,10 @@ class Transfers {
 
   // These return 0, or a negative error of libfabric's.
   ssize_t send(const Posting& posting);
-  ssize_t receive(const Posting& posting);
+  ssize_t receive(const Posting& posting, std::uint64_t number);        // For withdraw(), or 0.
   bool peek(const Posting& posting, std::chrono::nanoseconds timeout);  // Whether it found one.
   void cancel(void* context);
+  bool withdraw(std::uint64_t number);  // Returns whether that was in time.
   bool is_receiving_for(const void* context) const;
   void set_least_room(std::size_t bytes) { least_room_ = bytes; }  // FI_OPT_MIN_MULTI_RECV.
 
@@ -65,6 +66,7 @@ class Transfers {
     Completion completion;
     bool is_reported = false;  // The host wants to hear of its success.
     bool is_cancelled = false;
+    std::uint64_t number = 0;
     std::size_t room = 0;
     bool is_short = false;  // A send that has not been released yet, but may be.
     std::size_t cost = 0;   // Of one that has.

@@ -1,13 +1,11 @@
 #include "open_mpi_flaws.hpp"
 
 #include <algorithm>
-#include <atomic>
 #include <climits>
-#include <mutex>
-#include <set>
 #include <utility>
 
 #include "buffer.hpp"
+#include "cancels.hpp"
 #include "over_provider.hpp"
 #include "summary.hpp"
 
@@ -51,58 +49,11 @@ int make_completed_request(const MPI_Status& status, MPI_Request* request) {
   return code == MPI_SUCCESS ? GRIDCAST_HOST(Grequest_complete)(*request) : code;
 }
 
-// The requests whose last use was by MPI_Imrecv. Open MPI keeps a pool of them for all receives.
-class MatchedReceives {
- public:
-  void note(MPI_Request request, bool is_matched) {
-    if (!is_matched && !has_had_any_) return;
-    const std::scoped_lock lock(mutex_);
-    has_had_any_ = true;
-    is_matched ? void(requests_.insert(request)) : void(requests_.erase(request));
-  }
-  bool contains(MPI_Request request) {
-    const std::scoped_lock lock(mutex_);
-    return requests_.contains(request);
-  }
-
- private:
-  std::atomic<bool> has_had_any_ = false;
-  std::mutex mutex_;
-  std::set<MPI_Request> requests_;
-};
-
-// Never destroyed, since an exit handler may make calls.
-MatchedReceives& matched_receives() {
-  static auto* const only = new MatchedReceives;
-  return *only;
-}
-
-int noted(int code, const MPI_Request* request, bool is_matched) {
-  if (kForOpenMpi && code == MPI_SUCCESS && is_meant_for_provider())
-    matched_receives().note(*request, is_matched);
-  return code;
-}
-
-// A request begins with a pointer to its class, and that with its name, unless Open MPI was built
-// for debugging (opal/class/opal_object.h).
-[[maybe_unused]] bool host_would_crash(const void* request) {
-  constexpr std::uintptr_t kMarkOfDebugging = 0xdeafbeeddeafbeed;
-  if (request == nullptr || !is_open_mpi_4_over_provider()) return false;
-  const char* const* const kind = *static_cast<const char* const* const*>(request);
-  return reinterpret_cast<std::uintptr_t>(kind) != kMarkOfDebugging &&
-         std::string_view(*kind).ends_with("_send_request_t");
-}
-
 }  // namespace
 
 bool is_open_mpi_4_over_provider() {
   static const bool is_4 = host_version().starts_with("Open MPI v4.");
   return is_4 && is_meant_for_provider();
-}
-
-int start_receive(void* room, int count, MPI_Datatype type, int from, int tag, MPI_Comm comm,
-                  MPI_Request* request) {
-  return noted(GRIDCAST_HOST(Irecv)(room, count, type, from, tag, comm, request), request, false);
 }
 
 }  // namespace gridcast::mpi
@@ -128,7 +79,8 @@ GRIDCAST_ENTRY(Imrecv)
 (void* room, int count, MPI_Datatype type, MPI_Message* message, MPI_Request* request) try {
   const MendedCall mended;
   if (!host_would_lose_it(count, type, message))
-    return noted(GRIDCAST_HOST(Imrecv)(room, count, type, message, request), request, true);
+    return StartingRequest::note_matched(GRIDCAST_HOST(Imrecv)(room, count, type, message, request),
+                                         request);
   // The message is on its way already, so this waits for no call of the sender's in particular.
   MPI_Status status{};
   const int code = receive_and_unpack(room, count, type, message, &status);
@@ -136,18 +88,3 @@ GRIDCAST_ENTRY(Imrecv)
 } catch (const std::exception&) {
   return raise_current_exception(MPI_COMM_WORLD);
 }
-
-#ifdef OPEN_MPI
-GRIDCAST_ENTRY(Recv_init)
-(void* room, int count, MPI_Datatype type, int from, int tag, MPI_Comm comm, MPI_Request* request) {
-  return noted(GRIDCAST_HOST(Recv_init)(room, count, type, from, tag, comm, request), request,
-               false);
-}
-
-// MPI lets a cancel fail. Open MPI's of a send always does, and that of a matched receive must.
-GRIDCAST_ENTRY(Cancel)(MPI_Request* request) {
-  const bool fails =
-      request != nullptr && (host_would_crash(*request) || matched_receives().contains(*request));
-  return fails ? MPI_SUCCESS : GRIDCAST_HOST(Cancel)(request);
-}
-#endif

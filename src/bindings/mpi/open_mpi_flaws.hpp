@@ -5,7 +5,7 @@
 //    all-to-alls and one-sided calls make such requests too.
 // 2. MPI_Mrecv and MPI_Imrecv receive into a buffer of its own if the datatype has gaps. It never
 //    unpacks that, and reports success. That is so in 4.1 and 5.0.
-// 3. In 4.1, MPI_Cancel of a send crashes. That of an MPI_Imrecv reads fields that were never set.
+// 3. Some cancels crash: see cancels.hpp.
 // 4. A request of MPI_Bsend_init sends its first data at each later start, in 4.1. If its last
 //    message has not left, it also takes its bytes for a count, and sends what lies behind them.
 // 5. So does any persistent send, if another thread has yet to finish its last completion.
@@ -40,9 +40,7 @@ bool is_open_mpi_4_over_provider();
 
 // After the host's MPI_Init, for 1 and 6. The other calls are mended as they come.
 void mend_sends();
-// MPI_Irecv, MPI_Start and MPI_Startall, under any host.
-int start_receive(void* room, int count, MPI_Datatype type, int from, int tag, MPI_Comm comm,
-                  MPI_Request* request);
+// MPI_Start and MPI_Startall, under any host.
 int start_request(MPI_Request* request);
 int start_requests(int count, MPI_Request* requests);
 

@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 
+#include "cancels.hpp"
 #include "datatype.hpp"
 #include "open_mpi_flaws.hpp"
 #include "open_mpi_layouts.hpp"
@@ -142,6 +143,11 @@ int start_one(MPI_Request* request) {
          : MPI_SUCCESS;
   return code == MPI_SUCCESS ? GRIDCAST_HOST(Start)(request) : code;
 }
+#else
+int start_one(MPI_Request* request) {
+  const StartingRequest starting;
+  return starting.note(GRIDCAST_HOST(Start)(request), request);
+}
 #endif
 
 }  // namespace
@@ -159,23 +165,16 @@ void mend_sends() {
 
 int start_request(MPI_Request* request) {
   await_other_threads();
-#ifdef OPEN_MPI
   return start_one(request);
-#else
-  return GRIDCAST_HOST(Start)(request);
-#endif
 }
 
 int start_requests(int count, MPI_Request* requests) {
   await_other_threads();
-#ifdef OPEN_MPI
-  if (!buffered_sends().empty() && count > 0 && requests != nullptr) {
-    int code = MPI_SUCCESS;
-    for (int at = 0; at < count && code == MPI_SUCCESS; ++at) code = start_one(&requests[at]);
-    return code;
-  }
-#endif
-  return GRIDCAST_HOST(Startall)(count, requests);
+  if (!is_meant_for_provider() || count <= 0 || requests == nullptr)
+    return GRIDCAST_HOST(Startall)(count, requests);
+  int code = MPI_SUCCESS;
+  for (int at = 0; at < count && code == MPI_SUCCESS; ++at) code = start_one(&requests[at]);
+  return code;
 }
 
 }  // namespace gridcast::mpi

@@ -1,5 +1,6 @@
 // Calls that the host always runs. They come here only so that the summary can count them, and the
 // provider can tell those that block.
+#include "cancels.hpp"
 #include "open_mpi_flaws.hpp"
 #include "over_provider.hpp"
 #include "summary.hpp"

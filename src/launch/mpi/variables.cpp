@@ -70,6 +70,8 @@ std::map<std::string, std::string> mpich_variables() {
           {"MPIR_CVAR_PMI_VERSION", "1"},
           // Or a rank would run on after a fatal error or MPI_Abort, until it is killed.
           {"MPIR_CVAR_COREDUMP_ON_ABORT", "1"},
+          // Or MPI_Mrecv into a datatype with gaps may crash.
+          {"MPIR_CVAR_CH4_OFI_ENABLE_PT2PT_NOPACK", "0"},
           // Or MPI_Isend would wait for room in the provider.
           {"MPIR_CVAR_CH4_OFI_ENABLE_INJECT", "0"}};
 }
