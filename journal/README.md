@@ -145,6 +145,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Which calls the MPI drop-in takes](decisions/taking-calls.md)
 - [Starting the drop-in's nodes late](decisions/starting-nodes-late.md)
 - [A libfabric provider beneath the site's MPI](decisions/provider.md)
+- [Open MPI's usual path over the provider](decisions/open-mpis-usual-path-over-the-provider.md)
 - [Starting MPI programs, and their attempts](decisions/starting-mpi-programs.md)
 - [Preparing a model's restarts without a guess](decisions/preparing-restarts.md)
 
@@ -230,3 +231,4 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Ten deaths and their repairs on `a3857bd4`](measurements/ten-deaths-and-repairs.md)
 - [Replay, coding and an MPI model on many machines](measurements/replay-on-many-machines.md)
 - [MPI over the grid and the simulator on threads, timed on `a3857bd4`](measurements/mpi-and-threads-on-an-idle-machine.md)
+- [Verdicts on the known issues of `--mpi`](measurements/verdicts-on-known-mpi.md)
