@@ -129,6 +129,11 @@ verdict=
 for known in 0 143 74 75 1 69; do
   if has_verdict $known; then verdict=$known code=$known && break; fi
 done
+# One machine may have given up long before the others lacked machines.
+if [ "$verdict" = 1 ] && ! has_verdict finished &&
+  [ "$GRIDCAST_VERDICTS/69" -nt "$GRIDCAST_VERDICTS/1" ]; then
+  code=69
+fi
 # A signal has ended the launchers. srun gives 253 if that was for lack of memory.
 if [ -z "$verdict" ] && [ $code -gt 128 ]; then code=69; fi
 

@@ -293,6 +293,8 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
   // For tools/gridcast-resume.sbatch. A launcher that is interrupted or killed never comes here.
   if (code != launch::kTryAgain && !named.verdicts.empty())
     std::ofstream(named.verdicts / std::to_string(code)).close();
+  if (named.state == storage::RunState::finished && !named.verdicts.empty())
+    std::ofstream(named.verdicts / "finished").close();
   if (reports && !news.empty())
     fmt::print(stderr, "gridcast: run {} {}\n", named.command.name, news);
   return code;

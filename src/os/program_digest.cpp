@@ -45,12 +45,21 @@ std::string build_id_in(std::string_view notes, std::size_t alignment) {
   return "";
 }
 
-void read_names(LoadedObject& object, std::span<const ElfW(Dyn)> entries, ElfW(Addr) base) {
+bool is_within(const dl_phdr_info& object, ElfW(Addr) address) {
+  const auto has_it = [&](const ElfW(Phdr) & it) {
+    return it.p_type == PT_LOAD && address - (object.dlpi_addr + it.p_vaddr) < it.p_memsz;
+  };
+  return std::ranges::any_of(std::span(object.dlpi_phdr, object.dlpi_phnum), has_it);
+}
+
+void read_names(LoadedObject& object, std::span<const ElfW(Dyn)> entries,
+                const dl_phdr_info& info) {
   const auto table = std::ranges::find(entries, DT_STRTAB, &ElfW(Dyn)::d_tag);
   if (table == entries.end()) return;
   // The loader adds the base only where it may write the entries.
   const ElfW(Addr) address = table->d_un.d_ptr;
-  const char* names = at_address<char>(address < base ? base + address : address);
+  const char* names =
+      at_address<char>(is_within(info, address) ? address : info.dlpi_addr + address);
   for (const ElfW(Dyn) & entry : entries) {
     if (entry.d_tag == DT_NULL) break;
     if (entry.d_tag == DT_SONAME) object.soname = names + entry.d_un.d_val;
@@ -64,7 +73,7 @@ LoadedObject describe(const dl_phdr_info& info) {
     const ElfW(Addr) address = info.dlpi_addr + segment.p_vaddr;
     if (segment.p_type == PT_DYNAMIC) {
       read_names(object, {at_address<ElfW(Dyn)>(address), segment.p_memsz / sizeof(ElfW(Dyn))},
-                 info.dlpi_addr);
+                 info);
     } else if (segment.p_type == PT_NOTE && object.build_id.empty()) {
       object.build_id = build_id_in({at_address<char>(address), segment.p_memsz},
                                     std::max<std::size_t>(segment.p_align, 4));

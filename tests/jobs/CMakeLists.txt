@@ -50,9 +50,11 @@ set_target_properties(shifted_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 add_library(slow_writes MODULE libraries/slow_writes.cpp)
 set_target_properties(slow_writes PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
-add_library(stale_listings MODULE libraries/stale_listings.cpp)
-set_target_properties(stale_listings PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(stale_listings PRIVATE ${CMAKE_DL_LIBS})
+foreach(library stale_listings prelinked_vdso)
+  add_library(${library} MODULE libraries/${library}.cpp)
+  set_target_properties(${library} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(${library} PRIVATE ${CMAKE_DL_LIBS})
+endforeach()
 
 add_library(no_malloc_after_fork MODULE libraries/no_malloc_after_fork.cpp)
 set_target_properties(no_malloc_after_fork PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -103,6 +103,7 @@ bool open_terminal(int (&ends)[2]) {
   for (int signal = 1; signal < NSIG; ++signal) {
     if (signal != SIGHUP || !ignores_hangups()) std::signal(signal, SIG_DFL);
   }
+  if (command.ignored_signal != 0) std::signal(command.ignored_signal, SIG_IGN);
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);

@@ -22,6 +22,7 @@ struct CommandLine {
   bool terminal_output = false;  // It gets a pipe all the same if the machine has no terminal left.
   std::optional<int> core;
   bool fixed_addresses = false;
+  int ignored_signal = 0;            // Until it sets a handler. Its children inherit that.
   std::string full_folder;           // Where its writes must fail, if anywhere.
   std::vector<std::string> without;  // How the names of variables begin that it must not inherit.
   std::shared_ptr<os::Descriptor> socket;  // It gets this under the same number, which is above 3.

@@ -169,6 +169,8 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   command_ = {HeldProgram::named(job.program.at(0)).path(), job.program,
               config::as_variables(texts)};
   command_.variables["PWD"] = os::current_folder();
+  // A scheduler may give it to every process, even to a wrapper, or to a rank before join().
+  command_.ignored_signal = settings.stop_signal;
   command_.terminal_output = job.terminal_output;
   command_.fixed_addresses = job.fixed_addresses && settings.listen.empty() &&
                              layout.addresses.front().main.host.starts_with("127.");

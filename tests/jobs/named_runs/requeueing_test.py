@@ -5,7 +5,7 @@ import re
 import signal
 from pathlib import Path
 
-from harness import GRIDCAST, SOURCE, main, wait_until
+from harness import GRIDCAST, SOURCE, JobTest, main, wait_until
 from steered_run import SteeredRun
 
 # As the real one, it gives the highest of its tasks' codes.
@@ -85,6 +85,26 @@ class ASlurmJob(SteeredRun):
         self.spawn(GRIDCAST, "stop")
         self.assertFalse(self.was_requeued(), self.output())
         self.assertEnds(self.job, 143)
+
+
+class TheVerdictsOfASlurmJob(JobTest):
+    def is_requeued_after(self, *verdicts: str) -> bool:
+        """Launchers have left these, a day apart."""
+        (self.folder / "srun").write_text('#!/bin/sh\ncd "$GRIDCAST_VERDICTS"\n' + "".join(
+            f"touch -d '{len(verdicts) - at} days ago' {verdict}\n" for at, verdict in enumerate(verdicts)))
+        (self.folder / "scontrol").write_text(SCONTROL)
+        for command in "srun", "scontrol":
+            (self.folder / command).chmod(0o700)
+        job = self.spawn("bash", SOURCE / "tools/gridcast-resume.sbatch",
+                         variables={"PATH": f"{self.folder}:{os.environ['PATH']}", "SLURM_JOB_ID": "7"})
+        return job.exit_code() == 75 and "scontrol was told to requeue 7" in job.output()
+
+    def test_a_machine_that_gave_up_early_does_not_stop_a_later_requeue(self) -> None:
+        self.assertTrue(self.is_requeued_after("1", "69"))
+
+    def test_a_machine_that_was_cut_off_does_not_requeue_a_run_that_has_failed(self) -> None:
+        self.assertFalse(self.is_requeued_after("69", "1"))
+        self.assertFalse(self.is_requeued_after("finished", "1", "69"))
 
 
 if __name__ == "__main__":

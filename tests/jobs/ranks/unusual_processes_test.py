@@ -19,6 +19,12 @@ class UnusualProcess(JobTest):
     def test_may_take_an_operation_from_a_library_without_rtti(self):
         self.assertEnds(self.launch("--grid", "1x2", "--", self.program("without_rtti")))
 
+    @unsanitized
+    def test_joins_beside_a_vdso_that_is_linked_at_a_fixed_address(self) -> None:
+        (self.folder / "finish").touch()
+        self.assertEnds(self.launch("--grid", "2x1", "--checkpoints", "memory", "--", "env",
+                                    f"LD_PRELOAD={self.program('libprelinked_vdso.so')}", self.program("steered")))
+
     def test_joins_again_on_a_node_of_two_ranks(self):
         self.play("joins-again")
 

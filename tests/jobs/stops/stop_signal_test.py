@@ -42,6 +42,15 @@ class TheStopSignal(StopSignalTest):
     def test_waits_for_a_save_on_a_machine_that_has_only_heard_of_a_live_attempt(self) -> None:
         self.check_a_machine_that_comes_back(lambda: self.disk(2).exists())
 
+    def test_ends_no_wrapper_if_a_scheduler_gives_it_to_every_process(self) -> None:
+        job = self.launch("--grid", "2x1", "--checkpoints", "disk", "--checkpoint-folder", "disk", "--stop-signal",
+                          "USR1", "--", "sh", "-c", '"$0"; echo the wrapper ends', self.program("steered"))
+        self.machines = {0: job}
+        job.must_say("confirmed 2")
+        for group in [os.getpgid(self.process_of(rank)) for rank in (0, 1)]:
+            os.killpg(group, signal.SIGUSR1)
+        self.assertEqual(self.assertEnds(job, SAVED).count("the wrapper ends"), 2)
+
     def test_gives_no_75_if_the_attempt_is_lost_before_it_saves(self) -> None:
         self.plan(3, "--give-up-after", "1s")
         self.under_way()
