@@ -397,6 +397,9 @@ GRIDCAST_NODISCARD gridcast_status gridcast_end_body(void);
 /* For the Fortran module too. If a change of members, a new era or an eviction has overtaken the
  * request, this frees it. Returns whether it has. */
 int gridcast_drop_if_overtaken(gridcast_request** request);
+/* Abandons the batches that this thread has begun and not ended, as gridcast_survive() does after
+ * GRIDCAST_RESTORE_NEEDED. */
+void gridcast_drop_begun_batches(void);
 
 /* One named buffer of a rank's state. */
 typedef struct gridcast_state_part {
@@ -442,8 +445,9 @@ int gridcast_stopped(const gridcast_comm* comm);
 /* Runs a program to its end through any deaths. It restores the state, or on a first start calls
  * `begin`, which makes the state by no collective, and saves that. Then it calls `work`, which goes
  * on from the state, writes the results and returns its first failure, and then gridcast_finish().
- * After GRIDCAST_RESTORE_NEEDED it does all that again, and it returns any other failure. It reads
- * `state` anew each time, so both functions may point a part elsewhere. */
+ * After GRIDCAST_RESTORE_NEEDED it abandons the batches that `work` has left open, and does all
+ * that again. It returns any other failure. It reads `state` anew each time, so both functions may
+ * point a part elsewhere. */
 GRIDCAST_NODISCARD gridcast_status gridcast_survive(gridcast_comm* world,
                                                     const gridcast_state_part* state, size_t parts,
                                                     void (*begin)(void* context),

@@ -73,7 +73,7 @@ class Languages(ProcessTest):
         found = re.findall(r"(\w+\.\w+)\.o:\w+ [bd] ([^.\n]+)", symbols)
         # All are in C.
         safe = [("batch_bodies.c", name) for name in ("held", "held_count", "locks_ever_taken")]  # Thread-local.
-        safe += [("openmp_locks.c", "known")] * 6 + [("openmp_locks.c", "nameless")]  # Atomic, and a lock.
+        safe += [("openmp_locks.c", "known")] * 10 + [("openmp_locks.c", "nameless")]  # Atomic, and a lock.
         safe += [("tickets.c", "spare_counters")]  # It has a lock.
         self.assertIn(safe[-1], found)
         self.assertEqual(Counter(found) - Counter(safe), {})

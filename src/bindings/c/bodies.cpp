@@ -167,6 +167,16 @@ gridcast_status gridcast_begin_body(gridcast_comm* comm, void* start, int parall
   });
 }
 
+void gridcast_drop_begun_batches() {
+  const auto latest = [] {
+    const std::scoped_lock lock(begun_mutex);
+    const auto found = std::ranges::find(all_begun().rbegin(), all_begun().rend(),
+                                         std::this_thread::get_id(), &Begun::thread);
+    return found == all_begun().rend() ? nullptr : found->comm;
+  };
+  while (const gridcast_comm* const comm = latest()) drop_batch(comm);
+}
+
 int gridcast_leave_failure_to_batch() {
   const std::optional<gridcast::Outcome>& failure = last_outcome();
   if (!failure) return 0;

@@ -131,6 +131,7 @@ gridcast_status gridcast_survive(gridcast_comm* world, const gridcast_state_part
     if (status == GRIDCAST_OK) status = work(context);
     if (status == GRIDCAST_OK) status = gridcast_finish(world);
     if (status != GRIDCAST_RESTORE_NEEDED) return status;
+    gridcast_drop_begun_batches();
   }
 }
 

@@ -46,6 +46,9 @@ std::span<const PeerCount> listed(const gridcast_pattern* pattern, bool sent) {
 void translate(const Communicator& communicator, const gridcast_call& call, Call& result) {
   result.collective = one_of(call.collective, Collective::alltoallv, "gridcast_collective");
   result.root = call.root;
+  // An input that is wrong in any other way may be the output too.
+  if (call.input == nullptr)
+    result.output = bytes_at<std::byte>(call.output, call.output_bytes, "the output");
   result.input = bytes_at<const std::byte>(call.input, call.input_bytes, "the input");
   result.output = bytes_at<std::byte>(call.output, call.output_bytes, "the output");
   result.type = one_of(call.type, Type::c128, "gridcast_type");

@@ -31,11 +31,7 @@ gridcast_status run_or_start(gridcast_request** request, Run run, Start start) {
 }
 
 gridcast_message simple(const void* data, std::size_t bytes, int peer, std::uint64_t tag) {
-  return {.data = const_cast<void*>(data),
-          .bytes = bytes,
-          .peer = peer,
-          .tag = tag,
-          .ignored = tag == GRIDCAST_ANY_TAG ? UINT64_MAX : 0};
+  return {.data = const_cast<void*>(data), .bytes = bytes, .peer = peer, .tag = tag};
 }
 
 gridcast_message to_start(gridcast_message message, gridcast_request** request) {
@@ -73,7 +69,9 @@ gridcast_status gridcast_receive_with(gridcast_comm* comm, const gridcast_messag
     const gridcast_message& given = *required(message, "the message");
     ReceiveCall receive{
         .from = given.peer,
-        .tags = {given.tag, given.ignored},
+        .tags = given.tag == GRIDCAST_ANY_TAG && given.ignored == 0
+                    ? any_tag
+                    : Tags{given.tag, given.ignored},
         .only_probes = (given.flags & GRIDCAST_ONLY_PROBES) != 0,
         .zero_copy = (given.flags & GRIDCAST_ZERO_COPY) != 0,
         .refusal = flaw_of(given, GRIDCAST_ONLY_PROBES | GRIDCAST_ZERO_COPY | GRIDCAST_KEEPS_ROOM),

@@ -29,7 +29,7 @@ add_library(gridcast_fortran STATIC gridcast.f90 gridcast_allocations.f90 gridca
             gridcast_outcomes.f90 gridcast_patterns.f90 gridcast_states.f90 batch_bodies.c layout.c
             gridcast_stored_checkpoints.f90 freed_memory.c openmp_locks.c tickets.c)
 add_library(gridcast::fortran ALIAS gridcast_fortran)
-set_property(SOURCE layout.c PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE layout.c openmp_locks.c PROPERTY COMPILE_DEFINITIONS
   GRIDCAST_DESCRIPTOR_HEADER="${GRIDCAST_DESCRIPTOR_HEADER}"
   GRIDCAST_IS_FLANG=$<Fortran_COMPILER_ID:LLVMFlang>)
 # Its procedures differ from their interfaces on purpose.
@@ -42,6 +42,12 @@ set_target_properties(gridcast_fortran PROPERTIES
 target_include_directories(gridcast_fortran PRIVATE ${CMAKE_CURRENT_BINARY_DIR} PUBLIC
   $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/fortran>
   $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}/gridcast>)
+# gfortran's check takes a routine that a failed batch has skipped to be still running.
+target_compile_options(gridcast_fortran INTERFACE
+  $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-fcheck=no-recursion>)
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+  set(no_check " -fcheck=no-recursion")
+endif()
 if(TARGET gridcast)
   target_link_libraries(gridcast_fortran PUBLIC gridcast)
 endif()
@@ -51,5 +57,5 @@ if(PROJECT_NAME STREQUAL "gridcast")
   # flang's gridcast.mod refers to the modules that it uses.
   install(DIRECTORY ${PROJECT_BINARY_DIR}/fortran/ DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/gridcast)
   gridcast_pkg_config(gridcast-fortran "Gridcast's Fortran module" REQUIRES gridcast
-                      CFLAGS "-I\${includedir}/gridcast" LIBS -lgridcast_fortran)
+                      CFLAGS "-I\${includedir}/gridcast${no_check}" LIBS -lgridcast_fortran)
 endif()

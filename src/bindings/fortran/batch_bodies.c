@@ -31,18 +31,19 @@ void gridcast_fortran_note_locked(void* lock, LockFunction unlock) {
     held[held_count++] = (struct HeldLock){lock, unlock, locks_ever_taken++};
 }
 
+/* A nestable lock is listed as often as it is held. */
 void gridcast_fortran_note_unlocked(const void* lock) {
-  size_t kept = 0;
-  for (size_t i = 0; i < held_count; ++i) {
-    if (held[i].lock != lock) held[kept++] = held[i];
-  }
-  held_count = kept;
+  size_t after = held_count;
+  while (after > 0 && held[after - 1].lock != lock) --after;
+  if (after == 0) return;
+  for (; after < held_count; ++after) held[after - 1] = held[after];
+  --held_count;
 }
 
 static void release_locks_from(size_t first) {
   while (held_count > 0 && held[held_count - 1].number >= first) {
-    const struct HeldLock last = held[--held_count];
-    last.unlock(last.lock);
+    const struct HeldLock last = held[held_count - 1];
+    last.unlock(last.lock); /* It takes itself off the list. */
   }
 }
 

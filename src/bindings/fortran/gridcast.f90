@@ -406,6 +406,7 @@ contains
       if (last%ok()) call work(last)
       if (last%ok()) call comm%finish(last)
       if (last%status /= gridcast_restore_needed) exit
+      call drop_begun_batches()
     end do
     if (present(outcome)) then
       outcome = last

@@ -209,6 +209,8 @@ module gridcast_c
       type(c_ticket), intent(inout) :: ticket
       type(c_ptr), value :: handle
     end subroutine
+    subroutine drop_begun_batches() bind(c, name="gridcast_drop_begun_batches")
+    end subroutine
     subroutine die_of_open_request() bind(c, name="gridcast_fortran_die_of_open_request")
     end subroutine
     pure integer(c_size_t) function c_strlen(text) bind(c, name="strlen")

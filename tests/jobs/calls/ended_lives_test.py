@@ -62,6 +62,9 @@ class AnEndedLife(LivesTest):
         self.assertPass(3, sys.executable, SOURCE / "tests/jobs/python/outlives_a_life.py", "request_in_a_cycle",
                         flags=WITH_A_SPARE)
 
+    def test_lets_the_work_of_c_return_from_batches_with_a_receive_open(self) -> None:
+        self.assertPass(3, self.program("returns_at_once_in_c"), flags=WITH_A_SPARE)
+
 
 class FinishWithAMessageUnreceived(LivesTest):
     def test_is_refused(self) -> None:
@@ -92,6 +95,9 @@ class ARankThatLeavesABatch(LivesTest):
 class AnEndedLifeInFortran(FortranTest, LivesTest):
     def test_lets_its_requests_go_out_of_scope(self) -> None:
         self.assertPass(3, self.compile(PROGRAMS / "ended_lives.f90"), "returns_at_once", flags=WITH_A_SPARE)
+
+    def test_lets_its_work_return_from_a_batch(self) -> None:
+        self.assertPass(3, self.compile(PROGRAMS / "ended_lives.f90"), "returns_from_a_batch", flags=WITH_A_SPARE)
 
     def test_leaves_the_buffer_of_a_long_receive_as_it_was(self) -> None:
         self.assertPass(2, self.compile(PROGRAMS / "ended_lives.f90"), "keeps_its_room",

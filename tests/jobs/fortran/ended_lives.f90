@@ -49,10 +49,20 @@ contains
     end do
   end subroutine
 
-  subroutine returns_at_once()
+  subroutine work_in_batches(outcome)
+    type(gridcast_outcome), intent(out) :: outcome
+    call world%barrier(outcome)
+    if (world%rank() == 2 .and. .not. world%rejoined()) call send_signal(9)
+    call world%begin_batch()
+    if (outcome%ok()) call world%barrier(outcome)
+    if (outcome%ok()) call world%end_batch(outcome)
+  end subroutine
+
+  subroutine returns_at_once(its_work)
+    procedure(work) :: its_work
     type(gridcast_state) :: state
     call state%add("step", gridcast_buffer(step))
-    call world%survive(state, begin, work)
+    call world%survive(state, begin, its_work)
   end subroutine
 
   ! The message needs a minute on the links, and its sender dies after a second.
@@ -90,7 +100,8 @@ program main
   character(32) :: scene
   call get_command_argument(1, scene)
   call gridcast_join(world)
-  if (scene == "returns_at_once") call returns_at_once()
+  if (scene == "returns_at_once") call returns_at_once(work)
+  if (scene == "returns_from_a_batch") call returns_at_once(work_in_batches)
   if (scene == "keeps_its_room") call keeps_its_room()
   if (scene == "dies_in_a_batch") call dies_in_a_batch()
   print "(a)", "passed."

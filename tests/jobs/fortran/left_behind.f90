@@ -1,4 +1,4 @@
-! usage: left_behind lock|nameless|set_lock|allocation. Batches fail, and must leave nothing behind.
+! usage: left_behind lock|nameless|set_lock|test_lock|nest_lock|allocation. Batches fail, and must leave nothing behind.
 module left_behind_model
   use gridcast
   !$ use omp_lib
@@ -11,6 +11,7 @@ module left_behind_model
   type(gridcast_comm) :: world
   integer :: live = 0
   !$ integer(omp_lock_kind) :: inner, outer
+  !$ integer(omp_nest_lock_kind) :: nested
 contains
   subroutine count_as_freed(space)
     type(scratch), intent(inout) :: space
@@ -42,6 +43,17 @@ contains
     !$ call omp_unset_lock(inner)
   end subroutine
 
+  subroutine with_a_tested_lock()
+    !$ if (.not. omp_test_lock(inner)) error stop "the lock is still held"
+    call refused_sum()
+  end subroutine
+
+  subroutine with_a_nestable_lock()
+    !$ call omp_set_nest_lock(nested)
+    !$ if (omp_test_nest_lock(nested) /= 3) error stop "the nestable lock has another depth"
+    call refused_sum()
+  end subroutine
+
   subroutine with_an_allocation()
     type(scratch), allocatable :: space
     allocate (space)
@@ -62,7 +74,11 @@ program left_behind
   !$ call omp_init_lock(inner)
   !$ call omp_init_lock(outer)
   !$ call omp_set_lock(outer)
+  !$ call omp_init_nest_lock(nested)
+  !$ call omp_set_nest_lock(nested)
   do batch = 1, 2
+    if (name == "test_lock") call world%batch(with_a_tested_lock, outcome)
+    if (name == "nest_lock") call world%batch(with_a_nestable_lock, outcome)
     if (name == "nameless") call world%batch(with_two_regions, outcome)
     if (name == "set_lock") call world%batch(with_its_own_lock, outcome)
     if (name == "lock") call world%batch(with_a_lock, outcome)

@@ -1,6 +1,8 @@
 """What Fortran models commonly have round their calls: locks, local allocations, and ranks with no cells."""
-from fortran_harness import PROGRAMS, FortranTest, compiler_is
-from harness import Process, known_issue, main, symptom, unsanitized
+import re
+
+from fortran_harness import MODULE, PROGRAMS, FortranTest, compiler_is, shows_only_with
+from harness import BUILD, Process, known_issue, main, symptom, unsanitized
 
 
 # journal/bugs/fortran-rank-without-cells-is-refused.md
@@ -30,8 +32,27 @@ class AFailedFortranBatch(FortranTest):
     def test_leaves_no_lock_held(self) -> None:
         if not compiler_is("gfortran"):
             self.skipTest("only gfortran is sure to come with OpenMP")
-        for lock in "lock", "nameless", "set_lock":
+        for lock in "lock", "nameless", "set_lock", "test_lock", "nest_lock":
             self.assertTrue(self.start(lock, "-fopenmp").says("after batch 2", seconds=10), "the next batch hangs")
+
+    # journal/bugs/fortran-skip-ends-a-checked-build.md
+    @shows_only_with("gfortran")
+    @known_issue(
+        "lost job or node",
+        trigger="A Fortran batch fails in a program with gfortran's `-fcheck=all` or `-fcheck=recursion`, and "
+                "without the flags of Gridcast's CMake target or `pkg-config`.",
+        effect="Its skipped routines count as still running, so all survivors stop at their next call of one.",
+        way_round="Add `-fcheck=no-recursion` after that flag.")
+    def test_can_be_repeated_under_all_checks(self) -> None:
+        job = self.start("allocation", *["-fcheck=all"] * compiler_is("gfortran"))
+        with symptom("Recursive call to nonrecursive procedure"):
+            self.assertEnds(job)
+
+    def test_can_be_repeated_under_all_checks_with_the_packages_flags(self) -> None:
+        if not compiler_is("gfortran") or MODULE != BUILD:
+            self.skipTest("only gfortran has those checks, and only the main build a package")
+        flags = re.findall(r" (-f\S+)", next(BUILD.glob("**/gridcast-fortran.pc")).read_text())
+        self.assertEnds(self.start("allocation", "-fcheck=all", *flags))
 
     # journal/bugs/fortran-skip-leaks-allocations.md
     @known_issue(

@@ -27,7 +27,9 @@ static void take(gridcast_comm* world) {
   gridcast_request* request = NULL;
   char word[8] = "";
   const gridcast_message masked = {.peer = 2, .tag = 7, .ignored = 0xff00000000000000};
+  const gridcast_message any = {.peer = 2, .tag = GRIDCAST_ANY_TAG, .flags = GRIDCAST_ONLY_PROBES};
   CHECK(gridcast_probe(world, GRIDCAST_ANY_RANK, GRIDCAST_ANY_TAG) == GRIDCAST_OK);
+  CHECK(gridcast_receive_with(world, &any, &request) == 0 && gridcast_test(&request) == 0);
   CHECK(gridcast_last_envelope().peer == 2 && gridcast_last_envelope().bytes == sizeof field);
   CHECK(gridcast_receive(world, word, sizeof word, 2, 2) == GRIDCAST_OK);
   CHECK(gridcast_receive(world, word, sizeof word, 2, 3) == GRIDCAST_REFUSED);
@@ -50,6 +52,10 @@ int main(void) {
   int number = 0;
   CHECK(gridcast_join(NULL, &world) == GRIDCAST_OK);
   const int rank = gridcast_rank(world);
+  number = 7;
+  CHECK(gridcast_allreduce(world, NULL, &number, 1, GRIDCAST_I32, GRIDCAST_SUM) ==
+        GRIDCAST_REFUSED);
+  CHECK(number == 0);
   if (rank == 0) take(world);
   if (rank == 2) give(world);
   CHECK(gridcast_barrier(world) == GRIDCAST_OK);
