@@ -87,7 +87,7 @@ class Mailbox {
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats, or to
   // what launchers tell each other: they hear only those that have the same.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-16";  // Before kState.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-17";  // Before kState.
   // What a library that does not look for that note leaves in place of kJoined.
   static constexpr std::string_view kEarlierLibraryJoined = "joined";
 

@@ -25,7 +25,8 @@ class MpiRanksWithTwoBuilds(JobTest):
             (self.folder / str(rank)).mkdir()
             (self.folder / "rate.c").write_text(f"int rate(void) {{ return {rate}; }}")
             self.execute("cc", "-shared", "-fPIC", "rate.c", "-o", f"{rank}/librate.so")
-            self.execute("mpicc.openmpi", "model.c", f"-L{rank}", "-lrate", "-Wl,-rpath,$ORIGIN", "-o", f"{rank}/linked")
+            self.execute("mpicc.openmpi", "model.c", f"-L{rank}", "-lrate", "-Wl,-rpath,$ORIGIN",
+                         "-o", f"{rank}/linked")
             self.execute("mpicc.openmpi", "model.c", "rate.c", "-o", f"{rank}/whole")
 
     def run_apart(self, program: str, *flags: str) -> Process:
