@@ -95,7 +95,7 @@ Coroutine<> Handshake::trade_nonces() {
 }
 
 Coroutine<std::optional<LastWord>> Handshake::trade_nonces_or_hear_last_word() {
-  Opening mine{.nonce = config::random_digest()};
+  Opening mine{.nonce = one_time_key_.public_half()};
   Opening theirs;
   std::error_code has_hung_up;  // What it has sent can still be read.
   co_await asio::async_write(socket_, buffer_of(mine),
@@ -126,7 +126,10 @@ base::Bytes Handshake::transcript(Role signer, std::span<const std::byte> messag
 }
 
 config::Digest Handshake::secret(Role sender) const {
-  return key_.derive("frames", transcript(sender, {}));
+  const std::optional<config::Digest> shared =
+      one_time_key_.shared_with(nonces_[static_cast<std::size_t>(other_role())]);
+  if (!shared) throw HandshakeError("it sent garbage");
+  return key_.derive("frames", transcript(sender, std::as_bytes(std::span(*shared))));
 }
 
 Coroutine<> Handshake::send(base::Bytes message, bool in_short_segments) {

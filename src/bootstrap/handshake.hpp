@@ -3,7 +3,9 @@
 // role, so that none can be replayed or reflected. Nothing is decoded before its signature is good.
 //
 // That proves who is at the far end, but not that nobody sits in between. So a link goes on with
-// keys that are made from the job's key and both nonces, one for each direction.
+// keys that are made from the job's key and both nonces, one for each direction. Each nonce is the
+// public half of a one-time key, and what those share goes into the link's keys too. So the job's
+// key does not open a recording.
 #pragma once
 
 // Asio 1.22 uses std::exchange without including it.
@@ -21,6 +23,7 @@
 #include "bootstrap/job_config.hpp"
 #include "bootstrap/local_socket.hpp"
 #include "bootstrap/run_gate.hpp"
+#include "config/one_time_key.hpp"
 #include "fabric/packet.hpp"
 
 namespace gridcast::bootstrap {
@@ -150,6 +153,7 @@ class Handshake {
   Socket& socket_;
   const config::Key& key_;
   Role role_;
+  config::OneTimeKey one_time_key_;
   std::array<config::Digest, 2> nonces_{};  // By Role.
 };
 
