@@ -231,4 +231,5 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Ten deaths and their repairs on `a3857bd4`](measurements/ten-deaths-and-repairs.md)
 - [Replay, coding and an MPI model on many machines](measurements/replay-on-many-machines.md)
 - [MPI over the grid and the simulator on threads, timed on `a3857bd4`](measurements/mpi-and-threads-on-an-idle-machine.md)
+- [Verdicts on the known issues of identity, output and security](measurements/verdicts-on-known-limits.md)
 - [Verdicts on the known issues of `--mpi`](measurements/verdicts-on-known-mpi.md)

@@ -10,6 +10,7 @@ class Relay:
         """With `keeps_ports`, each call goes on from the port that it came from."""
         self.far, self.sockets, self.losing = far, [], set()
         self.keeps_ports, self.last_used = keeps_ports, {}
+        self.overheard = {}  # The first bytes that each socket has sent.
         self.listener = socket.create_server(own)
         test.addCleanup(self.close)
         threading.Thread(target=self._serve, daemon=True).start()
@@ -54,6 +55,7 @@ class Relay:
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
                 self.last_used[source] = self.last_used[sink] = time.monotonic()
+                self.overheard[source] = (self.overheard.get(source, b"") + data)[:8192]
                 if sink not in self.losing:
                     sink.sendall(data)
         self._shut([sink])

@@ -62,7 +62,7 @@ class MachinesAtDifferentMembers(Members):
                            2, "--may-differ INPUT")
 
     @unsanitized
-    @known_issue("wrong result",
+    @known_issue("wrong result", cause="program",
                  trigger="Each machine's script gives several jobs one name, command, folder and environment, so that "
                          "they differ only in what they read. One machine misses a job before it has met the others.",
                  effect="It founds its next job with the others' last, and their inputs are summed together.",
