@@ -403,6 +403,12 @@ void pass_token(void (*meanwhile)(), int from = previous) {
   if (rank != 0) MPI_Send(&token, 1, MPI_INT, next, 0, MPI_COMM_WORLD);
 }
 
+void buffered_request() {
+  MPI_Request request = MPI_REQUEST_NULL;
+  entry(MPI_Bsend_init, "MPI_Bsend_init")(&rank, 1, MPI_INT, next, 0, MPI_COMM_WORLD, &request);
+  MPI_Request_free(&request);
+}
+
 void hold_until_told() {
   say("holds.");
   while (!std::filesystem::exists("go")) std::this_thread::sleep_for(std::chrono::milliseconds(10));
@@ -444,6 +450,7 @@ int main(int argc, char** argv) {
       {"imrecv_with_gaps", [] { matched_receive_with_gaps(false); }},
       {"persistent_send_of_a_row", persistent_send_of_a_row},
       {"matched_receive_that_is_freed", matched_receive_that_is_freed},
+      {"buffered_request", buffered_request},
       {"cancelled_send", cancelled_send},
       {"all_send_first", all_send_first},
       {"many_open_sends", many_open_sends},

@@ -134,6 +134,9 @@ class FlawsOfOpenMpi(ProviderTest):
     def test_a_matched_receive_that_goes_round_the_drop_in_is_refused(self) -> None:
         self.check_way_round_the_drop_in("MPI_Mrecv", "mrecv_with_gaps", "MPI_Mrecv")
 
+    def test_a_buffered_request_that_goes_round_the_drop_in_is_refused(self) -> None:
+        self.check_way_round_the_drop_in("MPI_Bsend_init", "buffered_request", "MPI_Bsend_init")
+
 
 class Refusals(ProviderTest):
     def test_a_host_that_would_go_round_the_grid_is_refused(self) -> None:

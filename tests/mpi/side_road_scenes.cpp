@@ -362,6 +362,23 @@ void long_halos() {
   }
 }
 
+// Each answer leaves while the next calls come.
+void swaps() {
+  constexpr int kRounds = 50;
+  int counter = 0;
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Win_create(&counter, 4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  for (int made = 0, expected = 0, found = 0; made < kRounds; expected = found) {
+    const int more = expected + 1;
+    MPI_Win_lock(MPI_LOCK_SHARED, 0, MPI_MODE_NOCHECK, window);
+    MPI_Compare_and_swap(&more, &expected, &found, MPI_INT, 0, 0, window);
+    MPI_Win_unlock(0, window);
+    made += found == expected ? 1 : 0;
+  }
+  MPI_Win_free(&window);
+  check(counter == (rank == 0 ? size * kRounds : 0));
+}
+
 // Rank 0 cancels receives from any rank, mostly too late, while the others use its window.
 void late_cancels_of_receives_from_any_rank() {
   constexpr int kRounds = 300;
@@ -439,6 +456,7 @@ int main(int argc, char** argv) {
       {"abort", [] { go_on_after([] { MPI_Abort(MPI_COMM_WORLD, 7); }); }},
       {"fatal_error",
        [] { go_on_after([] { MPI_Comm_call_errhandler(MPI_COMM_WORLD, MPI_ERR_OTHER); }); }},
+      {"swaps", swaps},
       {"long_halos", long_halos},
       {"late_cancels_of_receives_from_any_rank", late_cancels_of_receives_from_any_rank},
       {"matched_receive_of_a_padded_type", matched_receive_of_a_padded_type},

@@ -62,6 +62,9 @@ class SideRoads(ProviderTest):
     def test_several_long_one_sided_transfers_may_be_on_their_way(self) -> None:
         self.play("long_halos", flags=SQUARE)
 
+    def test_ranks_may_swap_one_cell_at_once(self) -> None:
+        self.play("swaps", flags=SQUARE)
+
     def test_a_cancel_that_comes_too_late_spoils_no_later_receive(self) -> None:
         self.play("late_cancels_of_receives_from_any_rank", flags=SQUARE)
 

@@ -14,7 +14,8 @@
 //    datatypes. If its own has gaps or does not begin at 0, it fetches and changes other cells.
 //
 // A program can reach the host without passing the drop-in, as by dlsym() or static linking. So the
-// provider ends the job if Open MPI starts, or receives a probed message, outside a MendedCall.
+// job ends if Open MPI starts, receives a probed message or makes a request for buffered sends,
+// outside a MendedCall.
 #pragma once
 
 #include <utility>

@@ -1,6 +1,7 @@
 // Flaws 1 and 4 to 6 of open_mpi_flaws.hpp.
 #include <atomic>
 #include <climits>
+#include <cstdio>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -13,6 +14,7 @@
 #include "open_mpi_layouts.hpp"
 #include "over_provider.hpp"
 #include "summary.hpp"
+#include "twins.hpp"
 #include "waiting.hpp"
 
 namespace gridcast::mpi {
@@ -28,7 +30,8 @@ struct Sends {
   int (*send)(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
               MPI_Comm comm);
 };
-constexpr int kBuffered = 2;  // A mode.
+constexpr int kBuffered = 2;  // These two are modes.
+constexpr int kStandard = 4;
 Sends hosts_own{};
 
 // Another thread may have marked a request as complete, and still be working on it.
@@ -57,7 +60,15 @@ std::optional<std::span<const std::byte>> only_stretch(const void* data, std::si
 
 int make_request(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
                  MPI_Comm comm, MPI_Request* request) {
-  const auto bytes = only_stretch(data, count, type);
+  if (mode == kBuffered && !MendedCall::is_open()) {
+    std::fputs(
+        "gridcast: MPI_Bsend_init has gone straight to Open MPI, which then sends wrong data over "
+        "libfabric. "
+        "Call it by name or through dlsym(RTLD_DEFAULT), or use --mpi mpich\n",
+        stderr);
+    gridcast::abort(kBadInput);
+  }
+  const auto bytes = is_open_mpi_4_over_provider() ? only_stretch(data, count, type) : std::nullopt;
   return bytes ? hosts_own.make_request(bytes->data(), bytes->size(), MPI_BYTE, to, tag, mode, comm,
                                         request)
                : hosts_own.make_request(data, count, type, to, tag, mode, comm, request);
@@ -74,12 +85,20 @@ int start_and_wait(const void* data, std::size_t count, MPI_Datatype type, int t
   return GRIDCAST_HOST(Wait)(&request, MPI_STATUS_IGNORE);
 }
 
+// `osc pt2pt` answers MPI_Compare_and_swap from inside the host's poll, with a lock that a further
+// poll would wait for. It sends one value, on a communicator of its own.
+bool may_answer_a_swap(std::size_t count, MPI_Datatype type, int mode, MPI_Comm comm) {
+  constexpr std::size_t kLongestValue = 16;
+  return count == 1 && mode == kStandard && bytes_in(1, type) <= kLongestValue &&
+         twin_of(comm) == nullptr;
+}
+
 // Open MPI 4.1.4 never frees a datatype that a request has held, so this one gives it bytes.
 int send(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
          MPI_Comm comm) {
   int is_finalized = 0;
   GRIDCAST_HOST(Finalized)(&is_finalized);
-  if (mode == kBuffered || is_finalized != 0)
+  if (mode == kBuffered || is_finalized != 0 || may_answer_a_swap(count, type, mode, comm))
     return hosts_own.send(data, count, type, to, tag, mode, comm);
   if (!is_open_mpi_4_over_provider()) return start_and_wait(data, count, type, to, tag, mode, comm);
   if (const auto bytes = only_stretch(data, count, type))
@@ -159,7 +178,7 @@ void mend_sends() {
   require(table != nullptr, "this Open MPI was built to hide `mca_pml`, which --mpi needs");
   Sends& sends = *reinterpret_cast<Sends*>(table + (is_4 ? 9 : 10));
   hosts_own = sends;
-  if (is_4) sends.make_request = make_request;
+  sends.make_request = make_request;
   sends.send = send;
 }
 
@@ -185,6 +204,7 @@ using namespace gridcast::mpi;
 GRIDCAST_ENTRY(Bsend_init)
 (const void* data, int count, MPI_Datatype type, int to, int tag, MPI_Comm comm,
  MPI_Request* request) try {
+  const MendedCall mended;
   int code = GRIDCAST_HOST(Bsend_init)(data, count, type, to, tag, comm, request);
   if (code != MPI_SUCCESS || !is_meant_for_provider()) return code;
   const BufferedSends::Send send{data, count, type, to, tag, comm, *request};
