@@ -13,7 +13,8 @@
 first hears the notices that have come. A request of an ended life is not counted, gives way to whatever uses its buffer, and is dropped without a word, in Fortran too.
 
 **Tests.** `jobs.AnEndedLife.*` and `jobs.AnEndedLifeInFortran.lets_its_requests_go_out_of_scope`. `messages.pml` has both moments. The history's checker now rejects a success that is given after
-its life's end, and the replay campaign keeps a trade's requests open over a restore.
+its life's end, and the replay campaign keeps a trade's requests open over a restore. With the era's part of the fix taken out, 3 of 100 such schedules failed, and
+`faults.MessageSchedulesThatFailed.*` keeps them. With it, 701 runs of schedules with messages passed.
 
 **Cost.** A send whose request is waited for only after a death now fails, though its message may have been received, as a long one always could. A receive that was written in place is zeroed again.
 Each message reads one counter twice, and joins one list.

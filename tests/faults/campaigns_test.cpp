@@ -224,6 +224,12 @@ TEST_P(MessageSchedules, KeepEveryPromise) {
   EXPECT_GT(received, 0U);
 }
 
+// In each, requests that had their messages stay open over a restore.
+TEST(MessageSchedulesThatFailed, GiveNoMessageAfterItsLife) {
+  for (const std::uint64_t place : {89, 414, 489})
+    EXPECT_THAT(run_schedule(kFirstMessageSchedule + place).complaints, IsEmpty()) << place;
+}
+
 INSTANTIATE_TEST_SUITE_P(Share, MessageSchedules, testing::Range<std::uint64_t>(0, 5));
 
 class RecurringSchedules : public testing::TestWithParam<std::uint64_t> {};

@@ -148,12 +148,14 @@ class Messages(SceneTest):
     @unsanitized
     def test_of_padded_records_have_the_arrays_own_bytes_in_python(self) -> None:
         self.built("python")
-        self.assertEnds(self.launch("--grid", "1x2", "--", sys.executable, SOURCE / "tests/jobs/python/sends_records.py"))
+        self.assertEnds(self.launch("--grid", "1x2", "--", sys.executable,
+                                    SOURCE / "tests/jobs/python/sends_records.py"))
 
     @unsanitized
     def test_may_be_cancelled_after_an_interrupted_wait_in_python(self) -> None:
         self.built("python")
-        self.assertEnds(self.launch("--grid", "1x2", "--", sys.executable, SOURCE / "tests/jobs/python/times_a_receive_out.py"))
+        self.assertEnds(self.launch("--grid", "1x2", "--", sys.executable,
+                                    SOURCE / "tests/jobs/python/times_a_receive_out.py"))
 
 
 @unsanitized

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <map>
 
 #include "scenes.hpp"
@@ -21,7 +20,7 @@ bool dies_too(const Communicator& world) {
 // The barrier has succeeded on all by then. The others return with nothing heard of it.
 void kill_last_node(Communicator& world) {
   expect(world.barrier());
-  std::ofstream("ready-" + std::to_string(world.rank()));
+  touch("ready-" + std::to_string(world.rank()));
   for (Rank rank = 0; is_victim(world) && rank < world.size(); ++rank)
     await_file(("ready-" + std::to_string(rank)).c_str());
   if (is_victim(world)) std::raise(SIGKILL);
@@ -32,7 +31,7 @@ void kill_last_node(Communicator& world) {
 void await_death(Communicator& world, Error error) {
   if (world.rank() == 0) {
     expect(world.probe(1, 99), error);
-    std::ofstream("heard");
+    touch("heard");
     return;
   }
   await_file("heard");
@@ -166,12 +165,12 @@ void many_open_sends(Communicator& world) {
   std::vector<Request> sends;
   if (world.rank() == 1) await_file("heard");
   while (world.rank() == 0 && sends.size() < 100'000) sends.push_back(world.start_send(word, 1));
-  if (world.rank() == 0) std::ofstream("sent");
+  if (world.rank() == 0) touch("sent");
   if (is_victim(world)) await_file("sent"), std::raise(SIGKILL);
   const double before = cpu_seconds();
   if (world.rank() == 0) expect(sends.back().wait(), Error::membership_changed);
   check(cpu_seconds() - before < 5);
-  if (world.rank() == 0) std::ofstream("heard");
+  if (world.rank() == 0) touch("heard");
   while (dies_too(world)) ::pause();
   expect(world.barrier(), Error::membership_changed);
 }
@@ -180,7 +179,7 @@ void many_open_sends(Communicator& world) {
 void inner_members(Communicator& world) {
   Communicator inner = world.duplicate("inner").communicator.value();
   const auto slow_sum = gridcast::custom<int>([](int one, int other) {
-    std::ofstream("combines");
+    touch("combines");
     await_file("sums");
     std::this_thread::sleep_for(2s);
     return one + other;
@@ -193,7 +192,7 @@ void inner_members(Communicator& world) {
   if (is_victim(world)) await_file("combines"), std::raise(SIGKILL);
   Outcome counted;
   expect(world.batch([&] {
-    std::ofstream("sums");
+    touch("sums");
     counted = expect(inner.allreduce(one, count, gridcast::Op::sum));
   }));
   check(count[0] == world.size() - 1 && std::ssize(counted.members()) == count[0]);

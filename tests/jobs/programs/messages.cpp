@@ -511,7 +511,7 @@ void listeners(Communicator& world) {
     std::this_thread::sleep_for(700ms);
   }
   for (const int at : {1, 0}) check(requests.at(at).cancel()), threads[at].join();
-  std::ofstream("ended-" + std::to_string(world.rank()));
+  touch("ended-" + std::to_string(world.rank()));
   for (const Rank rank : world.members()) await_file(("ended-" + std::to_string(rank)).c_str());
   expect(world.barrier());
   std::filesystem::remove("ended-" + std::to_string(world.rank()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <fstream>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
 #include <numeric>
@@ -57,6 +58,8 @@ inline gridcast::Tag receive(Communicator& group, std::size_t count, std::uint32
 }
 
 inline void say(const std::string& line) { std::cout << line + '\n' << std::flush; }
+
+inline void touch(const std::string& name) { std::ofstream(name).close(); }
 
 inline void await_file(const char* name) {
   while (!std::filesystem::exists(name)) std::this_thread::sleep_for(10ms);
