@@ -11,6 +11,6 @@ An explicit `abandon()` is a call, and a batch that has failed already is no ref
 **Left.** It also goes at once if another of the rank's threads is waiting in a call, which may need the others to get past the batch. And a destructor or a `finally` that makes a call sends it.
 In both cases a rank that dies and one that goes on have done the same so far.
 
-**Tests.** `jobs.ARankThatLeavesABatch.*` and `jobs.AnEndedLifeInFortran.is_no_refusal_if_the_rank_dies_in_a_batch`.
+**Tests.** `jobs.ARankThatLeavesABatch.*`, of which one is the known issue, and `jobs.AnEndedLifeInFortran.is_no_refusal_if_the_rank_dies_in_a_batch`.
 
 **Cost.** If a rank catches the exception and computes, the others wait for it in that batch, and not in their next call.

@@ -11,6 +11,6 @@ Ranks hear of a life at different times, so a message of a later one begins it f
 
 **Left.** Without checkpoints, a message that was sent before a death, on a communicator that the death did not change, is not missed. To count it, every rank would have to keep the counts of communicators that it has given up, and hear of their lives.
 
-**Tests.** `jobs.FinishWithAMessageUnreceived.*`.
+**Tests.** `jobs.FinishWithAMessageUnreceived.*`, of which one is the known issue.
 
 **Cost.** A program that left messages unreceived on purpose now fails at its end.

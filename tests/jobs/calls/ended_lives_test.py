@@ -2,7 +2,7 @@
 import sys
 
 from fortran_harness import PROGRAMS, FortranTest
-from harness import SOURCE, JobTest, main, unsanitized
+from harness import SOURCE, JobTest, known_issue, main, symptom, unsanitized
 
 WITH_A_SPARE = "--grid", "1x4", "--spares", 1, "--checkpoints", "memory"
 
@@ -74,8 +74,30 @@ class FinishWithAMessageUnreceived(LivesTest):
     def test_is_refused_only_for_what_was_sent_since_the_last_death(self) -> None:
         self.play("finish_after_a_death")
 
+    # journal/bugs/finish-drops-a-message.md
+    @known_issue(
+        "wrong report",
+        trigger="In a job without checkpoints, a message on a split is never received, and a rank outside that split "
+                "dies after it was sent.",
+        effect="`finish()` succeeds, where it would have been `refused`.",
+        way_round="Receive every message.", cause="program")
+    def test_is_refused_for_one_that_has_outlived_a_death(self) -> None:
+        with symptom(r"\(finish\) succeeded"):
+            self.assertPass(2, self.program("ended_lives"), "finish_forgets")
+
 
 class ARankThatLeavesABatch(LivesTest):
+    # journal/bugs/death-in-a-batch-shows-as-a-refusal.md
+    @known_issue(
+        "lost job or node",
+        trigger="A rank dies of an exception inside a batch, while another of its threads waits in a call. Or a "
+                "destructor or a `finally` makes a call on the way.",
+        effect="The others get `refused` before they hear of the death, and `survive()` lets that out.",
+        way_round="Catch the exception inside the batch, and end the process there by `_exit()`.")
+    def test_and_dies_of_it_beside_a_listener_is_no_refusal(self) -> None:
+        with symptom("the rank abandoned the batch"):
+            self.assertPass(2, self.program("ended_lives"), "dies_beside_a_listener")
+
     def test_and_dies_of_it_is_no_refusal(self) -> None:
         self.assertPass(2, self.program("ended_lives"), "dies_in_a_batch")
 

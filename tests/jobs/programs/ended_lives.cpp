@@ -157,6 +157,14 @@ void finish_after_a_death(Communicator& world) {
   finish_with_one_unreceived(world);
 }
 
+void finish_forgets(Communicator& world) {
+  Communicator pair = world.split("pairs", world.rank() / 2).communicator.value();
+  if (world.rank() == 1) send(pair, 1, 2, 0);
+  kill_last_node(world);
+  expect(world.barrier(), Error::membership_changed);
+  expect(world.finish(), Error::refused);
+}
+
 double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 // Rank 1 is on rank 0's node, and receives nothing.
@@ -236,6 +244,14 @@ void leaves_a_batch(Communicator& world, bool dies) {
   expect(world.barrier());
 }
 
+void dies_beside_a_listener(Communicator& world) {
+  if (is_victim(world)) {
+    std::thread([orders = world]() mutable { (void)orders.probe(0).error(); }).detach();
+    std::this_thread::sleep_for(700ms);
+  }
+  leaves_a_batch(world, true);
+}
+
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
@@ -247,6 +263,8 @@ int main(int /*argc*/, char** argv) {
       {"standing_receive", standing_receive},
       {"finish", finish_with_one_unreceived},
       {"finish_after_a_death", finish_after_a_death},
+      {"finish_forgets", finish_forgets},
+      {"dies_beside_a_listener", dies_beside_a_listener},
       {"many_open_sends", many_open_sends},
       {"inner_members", inner_members},
       {"absent_blocks_0", [](Communicator& world) { absent_blocks(world, 0); }},
