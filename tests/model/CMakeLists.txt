@@ -68,6 +68,12 @@ if(SPIN)
   endforeach()
   add_test(NAME model.AnAttemptHasOneFirstMapThoughItLacksANode
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model founders)
+  foreach(needed 1 2)
+    add_test(NAME model.NoRankOutlivesItsMpiAttempt.${needed}
+             COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model lease ${needed})
+  endforeach()
+  add_test(NAME model.FindsEachPlantedBug.lease
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs lease)
   add_test(NAME model.AMoveCostsNoMajority COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model movers)
   add_test(NAME model.ALoneDeathIsReplayedAtAnyMomentOfTwoTimesteps
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replay 3 6 1)
