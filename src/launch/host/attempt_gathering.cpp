@@ -111,6 +111,8 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
   survey.fruitless = early_failures;
   if (survey.newest_claim.number > last_fruitful)
     survey.fruitless = std::max(survey.fruitless, survey.newest_claim.number - last_fruitful);
+  // An MPI program leaves no checkpoint here, so only its failures count against it.
+  if (launcher_.job.mpi != MpiHost::none) survey.fruitless = early_failures;
   // Whether the last attempt has gained steps shows only in the next.
   if (!named_.prepare.empty()) survey.fruitless = std::min(early_failures, named_.progress.in_vain);
   survey.is_settled = all_have_come || elapsed() >= kSettling;

@@ -175,11 +175,11 @@ class ANamedMpiRun(MpiTest):
         for line, step in re.findall(r"(step (\d+) has the bits \d+\n)", self.output()) or [("none", 0)]:
             self.assertEqual(line, bits(int(step), 4))
 
-    def kill_a_rank(self) -> None:
+    def kill_a_rank(self, by: int = signal.SIGKILL) -> None:
         launcher = self.running[0].pid
         for child in Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split():
             if Path(f"/proc/{child}/comm").read_text().startswith("restarting"):
-                return os.kill(int(child), signal.SIGKILL)
+                return os.kill(int(child), by)
         self.fail("it has no rank")
 
     def test_outlives_more_killed_ranks_than_it_has_attempts_while_it_gains_steps(self) -> None:
@@ -315,6 +315,25 @@ class ANamedMpiRun(MpiTest):
         self.assertEqual(len(steps := re.findall(r"has had its signal at (\d+)", first)), 4, first)
         self.assertIn(bits(int(steps[0]) + 1, 4), second)
         self.assertIn("run sea has finished", second)
+
+    def test_without_a_prepare_counts_its_failures_and_not_its_stops(self) -> None:
+        self.create(1, "--attempts", 2, prepare="")
+        for _ in range(2):
+            self.resume([0])
+            self.running[0].must_say("rank 0 of 4 begins")
+            self.assertEnds(self.spawn(GRIDCAST, "stop", "--at-checkpoint", "state-0"))
+            self.assertEnds(self.running[0], SAVED)
+        self.resume([0])
+        self.running[0].must_say("rank 0 of 4 begins")
+        self.kill_a_rank(signal.SIGALRM)
+        self.running[0].must_say("leaves its attempt")
+        self.assert_finishes_with_the_same_bits()
+
+    def test_without_a_prepare_is_given_up_if_it_keeps_failing(self) -> None:
+        self.create(1, "--attempts", 2, prepare="", words=["abort"])
+        output = self.assertEnds(self.command("resume", 0), 1)
+        self.assertIn("2 attempts in a row have failed", output)
+        self.assertEqual(output.count("rank 1 of 4 begins"), 2)
 
     def test_is_given_up_if_its_attempts_gain_no_step(self) -> None:
         self.create(1, "--attempts", 2, words=["abort"])
