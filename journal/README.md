@@ -148,6 +148,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Open MPI's usual path over the provider](decisions/open-mpis-usual-path-over-the-provider.md)
 - [Starting MPI programs, and their attempts](decisions/starting-mpi-programs.md)
 - [Preparing a model's restarts without a guess](decisions/preparing-restarts.md)
+- [Fencing the ranks of an MPI attempt](decisions/fencing-mpi-ranks.md)
 
 ### The launcher and the tools
 

@@ -428,6 +428,8 @@ class Launcher::Parts : private PlaceActions {
     scratch_->tie_group(0, preparation_->group());
   }
 
+  void let_ranks_live_until(Time deadline) override { scratch_->let_groups_live_until(deadline); }
+
   void warn_of_few_spares() const {
     const std::string warning =
         config::warning_of_few_spares(job_.map, layout_.real_machines, [this](NodeId node) {

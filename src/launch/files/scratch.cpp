@@ -163,8 +163,14 @@ bool ScratchFolder::make_again() {
   return has_my_launcher(folder_);
 }
 
+void ScratchFolder::let_groups_live_until(Time deadline) {
+  if (fuse_) return fuse_->put_off_until(deadline);
+  fuse_ = std::make_unique<Fuse>(deadline);
+}
+
 // If this fails, the leader still dies with this process, and only its children may be left.
 void ScratchFolder::tie_group(std::size_t place, int group) const {
+  if (fuse_) fuse_->tie(group);
   const os::Descriptor pipe = looped_pipe();
   if (::fcntl(pipe.get(), F_SETOWN, -group) != 0 || ::fcntl(pipe.get(), F_SETSIG, SIGKILL) != 0 ||
       ::fcntl(pipe.get(), F_SETFL, O_ASYNC) != 0) {

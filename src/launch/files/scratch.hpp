@@ -7,8 +7,10 @@
 
 #include <chrono>
 #include <filesystem>
+#include <memory>
 
 #include "launch/files/folder_memory.hpp"
+#include "launch/files/fuse.hpp"
 #include "os/descriptor.hpp"
 
 namespace gridcast::launch {
@@ -28,6 +30,8 @@ class ScratchFolder {
   const std::filesystem::path& folder() const { return folder_; }
   // For a group whose leader has not been reaped. It replaces the last one that had this `place`.
   void tie_group(std::size_t place, int group) const;
+  // Each group that is tied after the first call also dies at the deadline of the last.
+  void let_groups_live_until(Time deadline);
   // Notes what the folder holds, or puts that back if it has been emptied, and then returns true.
   bool keep();
   // Likewise, but so seldom that it takes a small share of the time. For each tick.
@@ -41,6 +45,7 @@ class ScratchFolder {
   os::Descriptor lock_;
   os::Descriptor to_watcher_;
   int watcher_ = 0;
+  std::unique_ptr<Fuse> fuse_;
   FolderMemory memory_{folder_};
   std::chrono::steady_clock::time_point next_look_;
 };

@@ -99,9 +99,10 @@ class PlaceActions {
   // For the ranks, just before they start. It may throw, which ends the launcher.
   virtual void note_start(const std::optional<bootstrap::AttemptNote>& attempt,
                           const Holders::Moves& seats) = 0;
-  // These two are for jobs with --mpi. These seats take the place of any others.
+  // These three are for jobs with --mpi. These seats take the place of any others.
   virtual void seat_mpi_ranks(const Holders::Moves& seats) = 0;
-  virtual void prepare() = 0;  // For PlaceFacts::prepared.
+  virtual void let_ranks_live_until(Time deadline) = 0;  // And the command of --prepare.
+  virtual void prepare() = 0;                            // For PlaceFacts::prepared.
   virtual void start_ranks() = 0;
   virtual void stop_ranks() = 0;  // They get the grace period.
   virtual void kill_ranks() = 0;

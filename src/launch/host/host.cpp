@@ -104,7 +104,7 @@ void HostMachine::enter_seeking() {
 void HostMachine::enter_preparing() {
   enter(HostState::preparing);
   launch_->mpi.seat_ranks();
-  if (launch_->mpi.prepare().outcome == StartVerdict::Outcome::begun) enter_running();
+  if (launch_->mpi.prepare(fenced_).outcome == StartVerdict::Outcome::begun) enter_running();
 }
 
 void HostMachine::enter_running() {

@@ -162,6 +162,7 @@ class HostMachine {
   Duration unavailable_for_{};  // Since its last attempt.
   bool has_had_stop_signal_ = false;
   enum class Telling : std::uint8_t { failure, recording, probing, end } telling_{};
+  FencedAttempt fenced_;
   DiskReport disk_at_close_;  // Of its last launcher.
   int exit_code_ = 0;
 };

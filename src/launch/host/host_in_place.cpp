@@ -34,6 +34,8 @@ void HostMachine::tick_in_place() {
   if (named_ != nullptr && gossip.heard_end()) named_->heard_end = gossip.heard_end();
   if (state_ != HostState::closing) {
     if (standby_ && is_look() && !place().facts.is_interrupted && !keep_place()) return;
+    if (named_ != nullptr && is_mpi())
+      launch_->mpi.tend_lease(state_ != HostState::ending && !is_recording_end());
     place().own.began ? supervise() : gather();
   }
   note_absent();
@@ -109,7 +111,7 @@ StartVerdict HostMachine::gather_attempt() {
     if (verdict.outcome == Outcome::given_up)
       launch_->ending.gave_up = std::exchange(verdict.why, "");
   } else if (state_ == HostState::preparing) {
-    verdict = launch_->mpi.prepare();
+    verdict = launch_->mpi.prepare(fenced_);
   } else if (!is_recording_end() && !is_another_confirming_end()) {
     verdict.outcome = Outcome::given_up;
   }

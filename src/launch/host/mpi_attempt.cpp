@@ -14,8 +14,6 @@ using bootstrap::StopOrder;
 
 // As under mpirun. A handler that would save needs all ranks, and so could only hang.
 constexpr std::size_t kTicksToDie = ticks_in(std::chrono::seconds(1));
-// The launchers of an attempt read their folder every 5 s.
-constexpr std::size_t kTicksForRival = ticks_in(std::chrono::seconds(7));
 
 }  // namespace
 
@@ -62,35 +60,56 @@ void MpiAttempt::seat_ranks() {
     holders_ = Holders(job.map.holders().spares(), first.moves);
   launcher_.actions.seat_mpi_ranks(first.moves);
   if (!job.named || launcher_.gossip.came_back()) return;
+  std::vector<bool> has_ranks(launcher_.layout.machines.size());
   for (const NodeId node : job.map.live_nodes()) {
-    if (holders_.home_held_by(node) &&
-        launcher_.layout.machine_of_node[index(node)] == launcher_.layout.self)
-      job.named->had_mpi_ranks_in = launcher_.gossip.offer().value().attempt.number;
+    if (holders_.home_held_by(node))
+      has_ranks[launcher_.layout.machine_of_node[index(node)]] = true;
   }
+  if (has_ranks[launcher_.layout.self])
+    job.named->had_mpi_ranks_in = launcher_.gossip.offer().value().attempt.number;
+  claimed_at_ = launcher_.now;
+  machines_with_ranks_ = std::ranges::count(has_ranks, true);
+  lease_.begin(std::move(has_ranks));
 }
 
-// A founder that had ranks in the last attempt has ended that, by leaving it.
-bool MpiAttempt::may_have_a_rival() const {
+void MpiAttempt::tend_lease(bool may_use_disk) {
+  lease_.tick(may_use_disk);
+  if (!lease_.has_lapsed() || launcher_.own.idle) return;
+  launcher_.actions.order_stop(
+      {kLostANode,
+       launcher_.layout.machines[launcher_.layout.self].name +
+           " was frozen or out of touch for so long that another attempt may have begun",
+       1, StopOrder::Kind::mishap});
+}
+
+// As far as this founder has to wait for them.
+bool MpiAttempt::have_earlier_leases_ended(const FencedAttempt& fenced) const {
   const JobLayout& layout = launcher_.layout;
   const AttemptOffer& offer = launcher_.gossip.offer().value();
   const std::uint64_t last = offer.attempt.number - 1;
   const auto founders = static_cast<std::size_t>(
       std::ranges::count_if(offer.founders, [](std::uint64_t life) { return life != 0; }));
   const std::size_t others = std::max(layout.pool.size(), layout.machines.size()) - founders;
-  std::vector<std::size_t> nodes(layout.machines.size());  // By place.
-  for (const std::size_t at : layout.machine_of_node) ++nodes[at];
-  const std::size_t needed = launcher_.job.ranks().size() / launcher_.job.ranks_per_node;
-  return last > launcher_.job.named->created_as && others * std::ranges::max(nodes) >= needed &&
-         std::ranges::none_of(launcher_.statuses(), [=](const LauncherStatus& it) {
-           return it.named.has_claimed && it.named.had_mpi_ranks_in == last;
-         });
+  if (others == 0 || last <= launcher_.job.named->created_as) return true;
+  // A founder that had ranks in the last attempt has ended those, and that attempt, by leaving it.
+  const auto had_ranks = std::ranges::count_if(launcher_.statuses(), [=](const LauncherStatus& it) {
+    return it.named.has_claimed && it.named.had_mpi_ranks_in == last;
+  });
+  if (fenced.number == last && had_ranks == fenced.machines_with_ranks) return true;
+  const bool may_be_whole = others >= machines_needed(launcher_) && had_ranks == 0;
+  return launcher_.now >= (may_be_whole ? claimed_at_ : opened_at_) + kWaitForLeases;
 }
 
-StartVerdict MpiAttempt::prepare() {
+StartVerdict MpiAttempt::prepare(FencedAttempt& fenced) {
   if (!launcher_.job.named || launcher_.gossip.came_back()) return {StartVerdict::Outcome::begun};
   const NamedRun& named = *launcher_.job.named;
-  launcher_.own.named.is_preparing = true;
-  if (ticks_for_rival_++ < kTicksForRival && may_have_a_rival()) return {};
+  bool& is_preparing = launcher_.own.named.is_preparing;
+  is_preparing = is_preparing || (have_earlier_leases_ended(fenced) && !lease_.is_awaited());
+  const auto waits = [this](const LauncherStatus& it, std::size_t at) {
+    return launcher_.gossip.offer().value().founders[at] != 0 && !it.named.is_preparing;
+  };
+  if (lease_.has_lapsed() || !launcher_.machines_that(waits).empty()) return {};
+  fenced = {launcher_.gossip.offer().value().attempt.number, machines_with_ranks_};
   if (named.prepare.empty()) return {StartVerdict::Outcome::begun};
   const std::size_t machine =
       launcher_.layout.machine_of_node[index(holders_.holder(holders_.home_numbered(0)))];

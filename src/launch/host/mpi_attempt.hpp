@@ -3,8 +3,8 @@
 // Messages: the `progress` in each launcher's AttemptStatus, and stop orders.
 //
 // 1. Before a named run's attempt starts any rank, the machine that is to have rank 0 runs the
-//    command of --prepare. The other founders wait for the step that it prints. If the last attempt
-//    may still be whole on other machines, all first wait until those have read the new claim.
+//    command of --prepare. The other founders wait for the step that it prints. If any machine is
+//    away, all first wait until its ranks' lease must have ended (rank_lease.hpp).
 // 2. That step shows whether the last attempt was in vain. A run that keeps failing without
 //    gaining a step is given up here, and not while it seeks.
 // 3. An MPI program learns its rank before it joins. So the launchers seat all ranks, as the first
@@ -14,7 +14,7 @@
 //    Only their exit codes show whether they have saved.
 #pragma once
 
-#include "launch/host/held_place.hpp"
+#include "launch/host/rank_lease.hpp"
 
 namespace gridcast::launch {
 
@@ -24,13 +24,20 @@ inline constexpr Duration kMpiGivesUpAfter = std::chrono::seconds(1);
 // In each tick of a named run's launcher.
 void hear_progress(const HeldPlace& launcher);
 
+// The last attempt that a host has seen past its wait for earlier leases.
+struct FencedAttempt {
+  std::uint64_t number = 0;
+  std::ptrdiff_t machines_with_ranks = 0;
+};
+
 class MpiAttempt {
  public:
   explicit MpiAttempt(const HeldPlace& launcher) : launcher_(launcher) {}
 
   void seat_ranks();
   // From then on. It has begun once the ranks may start.
-  StartVerdict prepare();
+  StartVerdict prepare(FencedAttempt& fenced);
+  void tend_lease(bool may_use_disk);  // In each tick of a named run's launcher.
   // While they run. `dead` is of the newest map that it has heard of, in a named run.
   void supervise(std::span<const NodeId> dead);
 
@@ -44,13 +51,16 @@ class MpiAttempt {
   static bootstrap::StopOrder unsaved_stop(int status);
 
  private:
-  bool may_have_a_rival() const;
+  bool have_earlier_leases_ended(const FencedAttempt& fenced) const;
   void judge(const PlaceFacts::Prepared& prepared);
   std::string loss(std::span<const NodeId> dead) const;
 
   const HeldPlace& launcher_;
   Holders holders_;
-  std::size_t ticks_for_rival_ = 0;
+  RankLease lease_{launcher_};
+  const Time opened_at_ = launcher_.now;  // It had left any earlier attempt by then.
+  Time claimed_at_;
+  std::ptrdiff_t machines_with_ranks_ = 0;
   std::size_t ticks_preparing_ = 0;
   std::size_t ticks_since_failure_ = 0;
 };

@@ -48,7 +48,7 @@ std::optional<Exit> LocalProcesses::collect(const Node& node, Slot& slot) const 
     const bool may_be_asked_for = expects_kills_ && node.slots.size() < ranks_.per_node();
     const std::optional<int> check =
         mpi_ != nullptr && !ending_ ? mpi_->begin_check(slot.process, *exit) : std::nullopt;
-    if (check) scratch_.tie_group(slot.group, *check);
+    if (check) scratch_.tie_group(2 * slot.group, *check);
     if (!check && !(was_killed(*exit) && may_be_asked_for)) return exit;
     slot.held = *exit;
     slot.held_until = check ? kNever : now + kLongestLagOfAStrike;

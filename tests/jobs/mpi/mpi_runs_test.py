@@ -1,9 +1,11 @@
 """MPI programs that `gridcast run`, `create` and `resume` start themselves, with --mpi."""
+import contextlib
 import functools
 import operator
 import os
 import re
 import shutil
+import select
 import signal
 import sys
 from collections.abc import Iterable
@@ -220,6 +222,28 @@ class ANamedMpiRun(MpiTest):
         self.assertTrue(have_left, self.output())
         self.assert_gains_steps()
         self.assertNotIn(f"joins attempt {attempt} ", self.output())
+        self.assert_finishes_with_the_same_bits()
+
+    def test_has_no_process_of_a_frozen_machines_ranks_left_when_its_next_attempt_begins(self) -> None:
+        self.model, model = Path("sh"), self.model
+        self.create(3, "--spares", "row", words=["-c", '"$0"; :', str(model)])
+        self.resume(range(3))
+        self.assert_gains_steps()
+        frozen = [self.running[1].popen.pid]
+        for process in frozen:
+            frozen += map(int, Path(f"/proc/{process}/task/{process}/children").read_text().split())
+        ranks = [os.pidfd_open(it) for it in frozen
+                 if Path(f"/proc/{it}/comm").read_text().startswith(("sh\n", "restarting"))]
+        for process in frozen:
+            os.kill(process, signal.SIGSTOP)
+        has_begun = self.running[2].says("rank 2 of 4 begins from")
+        ended = select.select(ranks, [], [], 0)[0]
+        for process in reversed(frozen):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process, signal.SIGCONT)
+        self.assertTrue(has_begun, self.output())
+        self.assertEqual((len(ranks), len(ended)), (4, 4))
+        self.assert_gains_steps()
         self.assert_finishes_with_the_same_bits()
 
     def test_goes_on_with_a_standby(self) -> None:

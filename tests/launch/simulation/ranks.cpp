@@ -1,5 +1,6 @@
 #include "ranks.hpp"
 
+#include <csignal>
 #include <numeric>
 
 #include "promises.hpp"
@@ -39,6 +40,10 @@ bool RankModel::is_member(std::size_t place, RunId run, std::size_t asker) const
 
 void RankModel::tick() {
   for (auto& [nonce, job] : jobs_) {
+    for (const std::weak_ptr<ModelProcess>& weak : job.processes) {
+      const std::shared_ptr<ModelProcess> it = weak.lock();
+      if (it && !it->exit_code && world_.now() >= it->lives_until) it->exit_code = 128 + SIGKILL;
+    }
     std::erase_if(job.processes,
                   [](const auto& it) { return it.expired() || it.lock()->exit_code; });
     if (!job.processes.empty()) step(job);
@@ -126,6 +131,16 @@ void RankModel::make_first_map(Job& job, const Processes& awake) {
 }
 
 std::optional<std::uint64_t> RankModel::prepare(const storage::AttemptId& attempt) {
+  // Even one that is paused, or that waits for the others, may write at any moment.
+  const auto lives = [&](const std::weak_ptr<ModelProcess>& weak) {
+    const std::shared_ptr<ModelProcess> rank = weak.lock();
+    return rank && !rank->exit_code && world_.now() < rank->lives_until &&
+           attempt_of(*rank) < attempt;
+  };
+  for (const auto& [nonce, job] : jobs_) {
+    if (std::ranges::any_of(job.mpi_ranks, lives))
+      world_.complain("a rank lived after the next attempt was prepared");
+  }
   if (++prepares_ <= world_.scene.failed_prepares) return std::nullopt;
   if (!prepared_.emplace(attempt, in_restart_files_).second)
     world_.complain("an attempt was prepared twice");

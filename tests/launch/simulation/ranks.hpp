@@ -17,6 +17,7 @@ struct ModelProcess {
   Holders::Moves seats;
   bool is_founder = false;
   bool is_asked_to_stop = false;  // At a checkpoint.
+  Time lives_until = kNever;      // Even if it is paused.
 
   // The rest is for its launcher to read.
   std::optional<bootstrap::StopOrder> order = {};

@@ -165,6 +165,9 @@ class Resume::Launcher : private PlaceActions {
     site_.promises.note_start(gossip_.offer().value().attempt, gossip_.began());
     process_->seats = seats;
   }
+  void let_ranks_live_until(Time deadline) override {
+    if (process_ && world_.now() < process_->lives_until) process_->lives_until = deadline;
+  }
   void prepare() override { prepared_at_ = world_.now() + world_.scene.prepare.value(); }
 
   void start_ranks() override {
