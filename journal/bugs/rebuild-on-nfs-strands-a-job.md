@@ -10,4 +10,4 @@
 
 **Test.** `jobs.AfterARebuild.a_standby_runs_the_jobs_build_though_the_file_has_lost_it`, which writes over the file, and so needs no NFS.
 
-**Cost.** The executable's size in memory, for each launcher. The copy has no folder, so a program that finds its libraries by `$ORIGIN` cannot be restarted from it. That is why the open file is still preferred.
+**Cost.** The executable's size in memory, for each launcher. The copy has no folder, so a program that finds its libraries by `$ORIGIN` cannot be restarted from it. That is why the open file is still preferred, and the case has a marked test.

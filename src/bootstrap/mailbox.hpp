@@ -160,6 +160,8 @@ class Mailbox {
   // The node has given up its ranks in a save: to their home, or to stay out.
   static std::string moved(NodeId node) { return "moved-" + std::to_string(index(node)); }
   static std::string retired(NodeId node) { return "retired-" + std::to_string(index(node)); }
+  // It was told to retire. That outlasts a crash, but not `gridcast restart`.
+  static std::string retiring(NodeId node) { return "retiring-" + std::to_string(index(node)); }
   // From `gridcast restart`. The launcher takes it if the node is its own, once that has ended.
   static std::string restart(NodeId node) { return "restart-" + std::to_string(index(node)); }
   // Holds the number of the latest map under which one of the rank's calls has failed.

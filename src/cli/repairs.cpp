@@ -207,7 +207,10 @@ int restart(RepairOptions& options) {
       throw std::runtime_error(
           fmt::format("node {} has not ended, so none was restarted", index(node)));
   }
-  for (const NodeId node : now.nodes) launcher.leave(bootstrap::Mailbox::restart(node));
+  for (const NodeId node : now.nodes) {
+    launcher.remove(bootstrap::Mailbox::retiring(node));
+    launcher.leave(bootstrap::Mailbox::restart(node));
+  }
   const auto is_unheard = [&](NodeId node) {
     return launcher.read(bootstrap::Mailbox::restart(node)).has_value();
   };

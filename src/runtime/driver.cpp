@@ -102,6 +102,8 @@ void Driver::start() {
     log_.info("the placement is " + config::placement_text(settings_.placement, settings_.shape));
   }
   node_.emplace(real_config_of(settings_), static_cast<Host&>(*this), os::clock_now());
+  if (bootstrap::Mailbox(settings_.mailbox).read(bootstrap::Mailbox::retiring(settings_.node())))
+    command(0, engine::NodeRequest::retire_in_next_save);
   connector_.open_lines();
 }
 
@@ -485,8 +487,10 @@ bootstrap::AdminReply Driver::serve(const bootstrap::AdminRequest& request) {
   if (std::holds_alternative<bootstrap::LeaveNow>(request) && node_->status().leaving) {
     command(0, engine::NodeRequest::retire);
   }
-  if (std::holds_alternative<bootstrap::Retire>(request))
+  if (std::holds_alternative<bootstrap::Retire>(request)) {
+    bootstrap::Mailbox(settings_.mailbox).leave(bootstrap::Mailbox::retiring(settings_.node()));
     command(0, engine::NodeRequest::retire_in_next_save);
+  }
   config::SettingTexts job = config::grid_texts(settings_.first_map(), settings_.ranks_per_node);
   job["bandwidth"] = config::rate_text(settings_.speed.bytes_per_second);
   job["heartbeat"] = config::time_text(settings_.timeouts.heartbeat);

@@ -12,6 +12,7 @@ void note_move(const config::Settings& settings, Wish why) {
   Mailbox(settings.mailbox)
       .leave(why == Wish::retire ? Mailbox::retired(settings.node())
                                  : Mailbox::moved(settings.node()));
+  if (why == Wish::retire) Mailbox(settings.mailbox).remove(Mailbox::retiring(settings.node()));
 }
 
 void note_tenure(const config::Settings& settings, const engine::Admitted& first_rank, Epoch map) {

@@ -2,7 +2,7 @@
 
 import sys
 
-from harness import PATIENCE, SOURCE, Process, main, unsanitized, within
+from harness import PATIENCE, SOURCE, Process, known_issue, main, symptom, unsanitized, within
 from shares_harness import SharesTest
 
 OTHER = {"INPUT": "100"}
@@ -147,6 +147,32 @@ class AfterARebuild(IdentityTest):
         model.write_bytes(self.build("rebuilt", gain=7).read_bytes())
         hosts[2].end()
         self.assert_go_on(standby, sums={3})
+
+    @known_issue(
+        "lost job or node",
+        trigger="A program on NFS 3 finds a library by `$ORIGIN`. It is rebuilt on another machine, and a node dies.",
+        effect="That node cannot start again, since the launcher's copy of the old build has no folder.",
+        way_round="Rename the old build first, or name the library's folder in `LD_LIBRARY_PATH`.",
+    )
+    @unsanitized
+    def test_such_a_standby_finds_a_library_by_the_programs_folder(self) -> None:
+        self.flags, self.words = ("--may-differ", "PWD", *self.standby()), ("./start",)
+        self.build("odd/model", gain=1)
+        self.replace("odd/key-3", self.key.read_bytes())
+        for folder in ".", "odd":
+            self.replace(f"{folder}/libgain_1.so", self.program("libgain_1.so").read_bytes())
+        self.replace("start.c", '#include <unistd.h>\nint main() { execl("./model", "model", NULL); }')
+        self.assertEnds(self.spawn("cc", "start.c", "-o", "start", "-Wl,--no-as-needed,-rpath,$ORIGIN", "-L.",
+                                   "-lgain_1"))
+        start = self.replace("odd/start", (self.folder / "start").read_bytes())
+        standby = self.on(3, "run", cwd=self.folder / "odd")
+        hosts = self.under_way("run")
+        standby.must_say("stands by")
+        start.write_bytes(b"")
+        hosts[2].end()
+        within(PATIENCE, lambda: self.sums(standby) or "libgain_1.so" in standby.output())
+        with symptom("cannot open shared object"):
+            self.assertTrue(self.sums(standby), standby.output())
 
     def test_a_reboot_brings_an_attempt_with_the_new_build_on_all_machines(self) -> None:
         *others, lost = self.under_way("resume")

@@ -36,6 +36,20 @@ class ARetiredNode(SteeredRun):
         self.assertEnds(retire)
         self.assertTrue(self.machines[0].says("node 1 has retired"), self.output())
 
+    def test_retires_after_such_a_crash_though_no_command_waits(self) -> None:
+        self.plan(2, "--spares", 1, "--restarts", 1, columns=3)
+        self.under_way("run")
+        self.stop_saving()
+        self.must_end(self.on(0, "retire", 1))
+        os.kill(self.process_of(1), signal.SIGKILL)
+        self.machines[0].must_say("is being restarted")
+        self.allow("no-saves")
+        wait_until(lambda: "node 1 has retired" in self.output() or "back to node 1" in self.output(), "its return")
+        self.assertIn("node 1 has retired", self.output())
+        self.must_end(self.on(0, "restart", 1))
+        wait_until(lambda: self.output().count("has retired") > 1 or "back to node 1" in self.output(), "its repair")
+        self.assertIn("back to node 1", self.output())
+
     def test_stays_out_when_a_crashed_one_is_rejoined(self) -> None:
         self.retire_node_6("run")
         run = self.must_end(self.on(0, "status", "--run")).strip()
