@@ -18,9 +18,9 @@ class ProvidedRank {
   virtual void sleep_while(bool (*waits)(), bool has_threads) = 0;
   // For how long the host's polls have found nothing.
   virtual std::chrono::nanoseconds idle_time() = 0;
-  // Returns once no other thread is working through completions that it has read by now. Meanwhile
-  // it calls `poll`, which must have the host read.
-  virtual void await_handlers(void (*poll)()) = 0;
+  // Does `work` while no other thread handles completions. Until then it calls `poll`, which must
+  // have the host read its queue. Neither may wait for a completion.
+  virtual void between_handlers(void (*poll)(), const std::function<void()>& work) = 0;
   // The last receive from any rank that this thread has begun since its last call of this.
   virtual std::optional<ReceiveNumber> take_receive_from_any_rank() = 0;
   // Cancels that receive, as the host would. False if it has had its message.

@@ -13,4 +13,4 @@ A fresh request at every start lost: the handle would change, and programs keep 
 
 **Tests.** The three of `provider.SideRoads` on persistent sends. The one with threads is a race, and failed in three of four runs without the fix.
 
-**Cost.** Under `MPI_THREAD_MULTIPLE`, a start may poll the host once more.
+**Cost.** Under `MPI_THREAD_MULTIPLE`, a start may wait for another thread. [The same race struck a free](mpi-threads-free-a-send-twice.md).

@@ -114,6 +114,27 @@ void threads_restart_sends() {
   for (const int tag : {0, 1, 2, 3}) threads.emplace_back(trade, tag);
 }
 
+// One thread often completes a send just as another polls for it.
+void threads_free_sends() {
+  const auto trade = [](int tag) {
+    constexpr int kBursts = 500;
+    constexpr int kBurst = 64;
+    for (int first = 0; first < kBursts * kBurst; first += kBurst) {
+      for (int step = first; step < first + kBurst; ++step) {
+        MPI_Request send = MPI_REQUEST_NULL;
+        MPI_Isend(&step, 1, MPI_INT, rank, tag, MPI_COMM_WORLD, &send);
+        for (int done = 0; done == 0;) MPI_Test(&send, &done, MPI_STATUS_IGNORE);
+      }
+      for (int step = first, came = 0; step < first + kBurst; ++step) {
+        MPI_Recv(&came, 1, MPI_INT, rank, tag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        check(came == step);
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (const int tag : {0, 1, 2, 3}) threads.emplace_back(trade, tag);
+}
+
 // Each rank changes cells of the next one's window, from and into arrays that have gaps too.
 void get_accumulate(int count, int stride, int first, MPI_Op op, bool has_request) {
   const int cells = first + count * stride;
@@ -457,6 +478,7 @@ int main(int argc, char** argv) {
       {"fatal_error",
        [] { go_on_after([] { MPI_Comm_call_errhandler(MPI_COMM_WORLD, MPI_ERR_OTHER); }); }},
       {"swaps", swaps},
+      {"threads_free_sends", threads_free_sends},
       {"long_halos", long_halos},
       {"late_cancels_of_receives_from_any_rank", late_cancels_of_receives_from_any_rank},
       {"matched_receive_of_a_padded_type", matched_receive_of_a_padded_type},

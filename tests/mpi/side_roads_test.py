@@ -18,6 +18,9 @@ class SideRoads(ProviderTest):
     def test_a_persistent_send_keeps_its_length_beside_other_threads(self) -> None:
         self.play("threads_restart_sends", flags=PAIR)
 
+    def test_a_thread_may_free_a_send_that_another_has_just_completed(self) -> None:
+        self.play("threads_free_sends", flags=("--grid", "1x1"))
+
     def test_a_long_get_accumulate_with_gaps_fetches_and_changes_its_own_cells(self) -> None:
         self.play("long_get_accumulates", flags=PAIR)
 

@@ -209,13 +209,14 @@ void HostEndpoint::advance(std::unique_lock<std::mutex>& lock, bool may_sleep) {
 ssize_t HostEndpoint::read(fi_cq_tagged_entry* out, std::size_t most) {
   std::unique_lock lock(mutex_);
   Completions& completions = transfers_.completions();
-  ++reads_;
   handler_ = {};
   // Open MPI 4 reads until there is no more, and only then sees that its wait is over. A
   // nonblocking collective needs a further turn for each step that has no message.
   constexpr int kTurnsAfterCompletion = 4;
   const bool waits = host_waits();
-  if (completions.empty() && (!waits || turns_of_host_ == 0)) advance(lock, waits);
+  if (between_handlers_ == 0 && completions.empty() && (!waits || turns_of_host_ == 0))
+    advance(lock, waits);
+  if (between_handlers_ > 0) return -FI_EAGAIN;
   turns_of_host_ = completions.empty() ? std::max(turns_of_host_ - 1, 0) : kTurnsAfterCompletion;
   if (!completions.empty()) handler_ = std::this_thread::get_id();
   return completions.read(out, most);
@@ -223,14 +224,19 @@ ssize_t HostEndpoint::read(fi_cq_tagged_entry* out, std::size_t most) {
 
 // Open MPI's threads take turns to read the queue and handle what they find. So the next read shows
 // that the last one's completions have been handled.
-void HostEndpoint::await_handlers(void (*poll)()) {
-  if (!has_threads_) return;
+void HostEndpoint::between_handlers(void (*poll)(), const std::function<void()>& work) {
   std::unique_lock lock(mutex_);
-  if (handler_ == std::thread::id() || handler_ == std::this_thread::get_id()) return;
-  for (const std::uint64_t seen = reads_; reads_ == seen; lock.lock()) {
+  ++between_handlers_;
+  while (handler_ != std::thread::id() && handler_ != std::this_thread::get_id()) {
     lock.unlock();
     poll();
+    std::this_thread::yield();
+    lock.lock();
   }
+  lock.unlock();
+  work();
+  lock.lock();
+  --between_handlers_;
 }
 
 void HostEndpoint::meet(std::string_view place, const std::function<void()>& meanwhile) {

@@ -28,7 +28,7 @@ class HostEndpoint final : public ProvidedRank {
     host_waits_ = waits;
   }
   std::chrono::nanoseconds idle_time() override;
-  void await_handlers(void (*poll)()) override;
+  void between_handlers(void (*poll)(), const std::function<void()>& work) override;
   std::optional<ReceiveNumber> take_receive_from_any_rank() override;
   bool withdraw(ReceiveNumber receive) override;
   void finish(void (*poll)()) override;
@@ -80,8 +80,8 @@ class HostEndpoint final : public ProvidedRank {
   int turns_of_host_ = 0;      // So many reads return at once before the next that sleeps.
   std::optional<Clock::time_point> idle_since_;
   ReceiveNumber last_receive_ = 0;
-  std::uint64_t reads_ = 0;
-  std::thread::id handler_;  // The thread that made the last read, if that found completions.
+  int between_handlers_ = 0;  // So many threads are, and reads find nothing meanwhile.
+  std::thread::id handler_;   // The thread that made the last read, if that found completions.
 };
 
 }  // namespace gridcast::ofi

@@ -8,7 +8,8 @@
 // 3. Some cancels crash: see cancels.hpp.
 // 4. A request of MPI_Bsend_init sends its first data at each later start, in 4.1. If its last
 //    message has not left, it also takes its bytes for a count, and sends what lies behind them.
-// 5. So does any persistent send, if another thread has yet to finish its last completion.
+// 5. A thread that completes a send goes on using its request. If another thread starts that again
+//    meanwhile, it sends too much likewise. If another frees it, it is freed twice.
 // 6. A blocking send polls only libfabric, so the rank's nonblocking collectives stand still.
 // 7. In 4.1, the target of an MPI_Get_accumulate that takes more than one message swaps two
 //    datatypes. If its own has gaps or does not begin at 0, it fetches and changes other cells.

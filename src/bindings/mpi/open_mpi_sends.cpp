@@ -1,4 +1,5 @@
 // Flaws 1 and 4 to 6 of open_mpi_flaws.hpp.
+#include <algorithm>
 #include <atomic>
 #include <climits>
 #include <cstdio>
@@ -15,7 +16,6 @@
 #include "over_provider.hpp"
 #include "summary.hpp"
 #include "twins.hpp"
-#include "waiting.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -34,10 +34,43 @@ constexpr int kBuffered = 2;  // These two are modes.
 constexpr int kStandard = 4;
 Sends hosts_own{};
 
-// Another thread may have marked a request as complete, and still be working on it.
-void await_other_threads() {
+// Flaw 5. A request has a function to start it, and next to that one to free it
+// (ompi/request/request.h).
+using Free = int (*)(MPI_Request* request);
+void* hosts_start_of_requests = nullptr;  // Only under MPI_THREAD_MULTIPLE.
+std::atomic<Free> hosts_free = nullptr;
+
+void apart_from_other_threads(const std::function<void()>& work) {
   const BlockingCall blocking(false);
-  if (hosts_own.send != nullptr) provided_rank()->await_handlers(poll_host);
+  provided_rank()->between_handlers(kept<void (*)(), "opal_progress">(), work);
+}
+
+void await_other_threads() {
+  if (hosts_start_of_requests != nullptr) apart_from_other_threads([] {});
+}
+
+int free_apart(MPI_Request* request) {
+  int code = MPI_SUCCESS;
+  apart_from_other_threads([&] { code = hosts_free.load()(request); });
+  return code;
+}
+
+// Returns the `code` of the call that has made it.
+int guard_its_end(int code, const MPI_Request* request) {
+  if (code != MPI_SUCCESS || hosts_start_of_requests == nullptr) return code;
+  constexpr std::size_t kLeastWords = 32;  // Of a request to send.
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): MPICH's handles are numbers, but never come here.
+  const std::span words(reinterpret_cast<void**>(*request), kLeastWords);
+  const auto start = std::ranges::find(words, hosts_start_of_requests);
+  if (start == words.end()) return code;
+  auto& free = reinterpret_cast<Free&>(start[1]);
+  if (free != free_apart) hosts_free = std::exchange(free, free_apart);
+  return code;
+}
+
+int start(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
+          MPI_Comm comm, MPI_Request* request) {
+  return guard_its_end(hosts_own.start(data, count, type, to, tag, mode, comm, request), request);
 }
 
 // The data's bytes, if they are one stretch of memory. The host's own collectives send datatypes
@@ -69,20 +102,19 @@ int make_request(const void* data, std::size_t count, MPI_Datatype type, int to,
     gridcast::abort(kBadInput);
   }
   const auto bytes = is_open_mpi_4_over_provider() ? only_stretch(data, count, type) : std::nullopt;
-  return bytes ? hosts_own.make_request(bytes->data(), bytes->size(), MPI_BYTE, to, tag, mode, comm,
-                                        request)
-               : hosts_own.make_request(data, count, type, to, tag, mode, comm, request);
+  const int code = bytes ? hosts_own.make_request(bytes->data(), bytes->size(), MPI_BYTE, to, tag,
+                                                  mode, comm, request)
+                         : hosts_own.make_request(data, count, type, to, tag, mode, comm, request);
+  return guard_its_end(code, request);
 }
 
 int start_and_wait(const void* data, std::size_t count, MPI_Datatype type, int to, int tag,
                    int mode, MPI_Comm comm) {
   MPI_Request request = MPI_REQUEST_NULL;
-  int code = hosts_own.start(data, count, type, to, tag, mode, comm, &request);
+  int code = start(data, count, type, to, tag, mode, comm, &request);
   for (int is_complete = 0; code == MPI_SUCCESS && is_complete == 0;)
     code = GRIDCAST_HOST(Request_get_status)(request, &is_complete, MPI_STATUS_IGNORE);
-  if (code != MPI_SUCCESS) return code;
-  await_other_threads();
-  return GRIDCAST_HOST(Wait)(&request, MPI_STATUS_IGNORE);
+  return code == MPI_SUCCESS ? GRIDCAST_HOST(Wait)(&request, MPI_STATUS_IGNORE) : code;
 }
 
 // `osc pt2pt` answers MPI_Compare_and_swap from inside the host's poll, with a lock that a further
@@ -98,7 +130,7 @@ int send(const void* data, std::size_t count, MPI_Datatype type, int to, int tag
          MPI_Comm comm) {
   int is_finalized = 0;
   GRIDCAST_HOST(Finalized)(&is_finalized);
-  if (mode == kBuffered || is_finalized != 0 || may_answer_a_swap(count, type, mode, comm))
+  if (is_finalized != 0 || may_answer_a_swap(count, type, mode, comm))
     return hosts_own.send(data, count, type, to, tag, mode, comm);
   if (!is_open_mpi_4_over_provider()) return start_and_wait(data, count, type, to, tag, mode, comm);
   if (const auto bytes = only_stretch(data, count, type))
@@ -180,6 +212,11 @@ void mend_sends() {
   hosts_own = sends;
   sends.make_request = make_request;
   sends.send = send;
+  int level = 0;
+  GRIDCAST_HOST(Query_thread)(&level);
+  if (level != MPI_THREAD_MULTIPLE) return;
+  hosts_start_of_requests = table[is_4 ? 14 : 15];
+  sends.start = start;
 }
 
 int start_request(MPI_Request* request) {
@@ -220,7 +257,6 @@ GRIDCAST_ENTRY(Request_free)(MPI_Request* request) {
     if (auto send = buffered_sends().find(*request, /*forgets=*/true))
       GRIDCAST_HOST(Request_free)(&send->keeper);
   }
-  await_other_threads();
   return GRIDCAST_HOST(Request_free)(request);
 }
 #endif
