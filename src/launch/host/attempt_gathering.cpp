@@ -268,7 +268,12 @@ std::string AttemptGathering::try_to_found(Survey survey) {
     if (!std::exchange(has_told_of_input_, true)) launcher_.tell("waiting, because " + lack);
     return for_machines(lack);
   }
-  leave_out_spoilers(survey);
+  // Only an attempt's founders hear that it was the last.
+  const bool may_be_last =
+      named_.prepare.empty()
+          ? is_last_try_
+          : named_.has_failed && named_.progress.in_vain + 1 >= named_.most_fruitless_attempts;
+  if (!may_be_last) leave_out_spoilers(survey);
 
   const std::vector<storage::SeenDisk> disks = disks_of(launcher_, survey.present);
   const std::optional<std::size_t> leader = teller_among(disks, survey.run);
@@ -369,7 +374,8 @@ StartVerdict AttemptGathering::seek() {
     return {.why = "the run has ended"};
   }
   if (const std::string why = identity_.refusal(); !why.empty()) return {Outcome::refused, why};
-  if (is_last_try_ && named_.has_tried_with_all) {
+  // If an attempt has begun without this machine since, the others will try once more with it.
+  if (is_last_try_ && named_.has_tried_with_all && named_.last_attempt >= survey.newest_claim) {
     return {Outcome::given_up, fmt::format("{} in a row have failed (see --attempts)",
                                            observe::counted(survey.fruitless, "attempt"))};
   }

@@ -8,6 +8,7 @@
 //    never came to join(), while others' did. One that has vanished is blamed the second time.
 // 2. Whoever is blamed by any is no founder of the next, if the rest can begin alone. It may join.
 // 3. A first map clears all blame.
+// 4. An attempt that may be the last one leaves nobody out, so that all give up together.
 #pragma once
 
 #include "launch/host/held_place.hpp"

@@ -93,7 +93,8 @@ class AnMpiJob(MpiTest):
 
     def test_keeps_its_idle_nodes_until_its_ranks_have_saved_on_a_signal_to_all_launchers(self) -> None:
         jobs = [self.launch("--mpi", "openmpi", "--grid", "1x3", "--wrap", "false", "--spares", "1,", "--grace-period",
-                            f"{PATIENCE}s", *self.cluster(machine, 3), "--", self.model, "slow") for machine in range(3)]
+                            f"{PATIENCE}s", *self.cluster(machine, 3), "--", self.model, "slow")
+                for machine in range(3)]
         self.assertTrue(within(PATIENCE, (self.folder / "restart-10-1").exists))
         for job in reversed(jobs):
             job.signal(signal.SIGTERM)
