@@ -16,6 +16,7 @@
 #include "launch/process/capacity.hpp"
 #include "os/cores.hpp"
 #include "os/read_text.hpp"
+#include "workload/first_form.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -94,6 +95,10 @@ class Bench {
     if (production_.is_attempt) {
       job.named = std::make_shared<launch::NamedRun>();
       name_the_run(job);
+      if (const auto script = workload::line_in_first_form(production_.script)) {
+        job.named->program_in_first_form = job.program;
+        job.named->program_in_first_form.back() = *script;
+      }
     }
     if (options_.creates) return create_run(job, false), 0;
     return launch::JobHost(job).run(std::bind_front(&Bench::run_in_place, this));

@@ -98,6 +98,7 @@ struct NamedRun {
   storage::RunCommand command;
   // Without kLinks, as version 1 recorded it. An attempt writes such a record anew.
   storage::RunCommand command_in_first_form;
+  std::vector<std::string> program_in_first_form;  // Likewise, of a benchmark that has one.
   std::filesystem::path folder;
   storage::Stamp newest_record_seen;  // In that folder. See noted_records.hpp for these two.
   storage::AttemptId has_missed_records_of;

@@ -51,6 +51,11 @@ void write(const DiskTask& task, const CheckpointFolder& folder) {
   if (task.kind == Kind::record_end) folder.set_provisional(run.stamp, false);
 }
 
+void bring_up_to_date(storage::RunCommand& recorded, const NamedRun& named) {
+  if (recorded.program == named.program_in_first_form) recorded.program = named.command.program;
+  if (recorded == named.command_in_first_form) recorded = named.command;
+}
+
 void read(DiskView& view, const DiskTask& task, const CheckpointFolder& folder,
           const NamedRun* named) {
   const auto records_in = [](const storage::Listing& listing) {
@@ -120,8 +125,7 @@ void read_into(DiskView& view, const CheckpointFolder& folder, const NamedRun* n
   try_to("named-", report.listing.newest_run_record, [&](const storage::Stamp& stamp) {
     view.run_record = folder.read_run_record(stamp);
     report.is_provisional = folder.is_provisional(stamp);
-    if (named != nullptr && view.run_record->command == named->command_in_first_form)
-      view.run_record->command = named->command;
+    if (named != nullptr) bring_up_to_date(view.run_record->command, *named);
     report.command = checksum_of(view.run_record->command);
     report.machines = view.run_record->machines;
   });
