@@ -180,6 +180,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A check of messages](measurements/a-check-of-messages.md)
 - [A check of replay](measurements/a-check-of-replay.md)
 - [A check of kept checkpoints](measurements/a-check-of-kept-checkpoints.md)
+- [Verdicts on the known issues of checkpoints on disk](measurements/verdicts-on-known-disks.md)
 - [A check of short calls](measurements/a-check-of-short-calls.md)
 - [Bad weeks](measurements/bad-weeks.md)
 - [The baseline](measurements/baseline.md)

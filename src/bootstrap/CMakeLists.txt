@@ -1,4 +1,4 @@
-gridcast_layer(bootstrap USES grid base os fabric engine observe config transport
+gridcast_layer(bootstrap USES grid base os storage fabric engine observe config transport
                LIBRARIES compiled_asio PRECOMPILED asio)
 
 # The checksum that refuses mixed builds. The script chooses among these files.

@@ -10,7 +10,7 @@
 #include "checkpoint/save_timer.hpp"
 #include "grid/placement.hpp"
 #include "os/poller.hpp"
-#include "storage/record.hpp"
+#include "storage/archive.hpp"
 
 namespace gridcast::checkpoint {
 
@@ -29,6 +29,11 @@ struct CheckpointSettings {
   Duration keep_interval{};
   std::filesystem::path archive;  // Empty if there is none.
   Duration archive_interval{};
+  // It is called on a thread of its own, and may block for ever.
+  std::function<storage::ArchiveReport(const storage::ArchiveRound&)> archive_part =
+      storage::archive_part;
+  // Hears when the archive's last copy was begun, or 0, on any thread.
+  std::function<void(storage::UnixSeconds)> on_archived = [](storage::UnixSeconds /*at*/) {};
   // Of a named run, whose launchers have claimed this attempt. Otherwise these are zero.
   std::uint64_t named_run = 0;
   storage::AttemptId attempt;

@@ -40,6 +40,11 @@ std::uintmax_t DiskSteps::room_to_leave() const {
 }
 
 void DiskSteps::archive_if_due() noexcept {
+  // Only the rank that completes a round sees that at once.
+  if (!settings_.archive.empty() &&
+      std::exchange(state_.told_archived_at, all_.archived_at) != all_.archived_at) {
+    settings_.on_archived(all_.archived_at);
+  }
   if (all_.objects_to_archiving != 0 || !state_.record->checkpoint || !state_.is_complete ||
       storage::is_recent(all_.archived_at, settings_.archive_interval, all_.now)) {
     return;
@@ -55,6 +60,8 @@ void DiskSteps::archive_if_due() noexcept {
                                     .interval = settings_.archive_interval,
                                     .now = all_.now};
   state_.archive_thread.post([round = round, older = state_.older,
+                              archive_part = settings_.archive_part,
+                              on_archived = settings_.on_archived,
                               warn = settings_.log_warning]() mutable {
     const storage::Stamp checkpoint = round.confirmed.checkpoint.value();
     const auto part = storage::CheckpointFolder::file_of({0, checkpoint, round.rank});
@@ -63,9 +70,10 @@ void DiskSteps::archive_if_due() noexcept {
     round.part =
         storage::KeptCheckpoints(storage::OpenFolder(round.disk), run).lend(checkpoint, part);
     round.copied = older->copied;
-    const storage::ArchiveReport report = storage::archive_part(round);
+    const storage::ArchiveReport report = archive_part(round);
     storage::KeptCheckpoints(storage::OpenFolder(round.disk), run).end_loan(checkpoint, part);
-    older->archived_at = report.archived_at;
+    if (report.archived_at != 0 || report.failure.empty()) older->archived_at = report.archived_at;
+    on_archived(report.archived_at);
     older->copied = report.has_copied ? std::optional(checkpoint) : std::nullopt;
     if (report.was_left_partial && round.rank == 0) {
       warn(

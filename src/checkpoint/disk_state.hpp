@@ -73,6 +73,7 @@ struct DiskWork {
   bool is_keeping = false;        // The checkpoint that it last began to write.
   storage::DiskThread archive_thread;
   std::optional<Time> last_round;
+  std::optional<storage::UnixSeconds> told_archived_at;
   bool has_told_of_slow_round = false;
   storage::Stamp resumed_from;  // As in ArchiveRound.
 

@@ -4,6 +4,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/named_run.hpp"
+#include "launch/named/archivist.hpp"
 #include "observe/wording.hpp"
 #include "storage/found_checkpoints.hpp"
 #include "storage/part_contents.hpp"
@@ -147,6 +148,14 @@ Action define_checkpoints(CLI::App& command) {
     allow_a_descriptor_for_each_part();
     if (options->releases) return release(*options);
     return copies->count() > 0 ? copy(*options) : list(*options);
+  };
+}
+
+Action define_archivist(CLI::App& /*command*/) {
+  return [] {
+    allow_a_descriptor_for_each_part();
+    launch::archive_rounds_in_standard_input();
+    return 0;
   };
 }
 

@@ -21,6 +21,7 @@ Action define_create(CLI::App& command);
 Action define_resume(CLI::App& command);
 Action define_checkpoints(CLI::App& command);
 Action define_messenger(CLI::App& command);
+Action define_archivist(CLI::App& command);
 Action define_spare(CLI::App& command);
 Action define_check(CLI::App& command);
 Action define_check_probe(CLI::App& command);

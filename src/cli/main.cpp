@@ -29,6 +29,7 @@ constexpr Command kCommands[] = {
     {"resume", "Join a named run, or start its next attempt from disk", define_resume},
     {"checkpoints", "List, verify or copy the checkpoints on disk", define_checkpoints},
     {"messenger", "", define_messenger},
+    {"archivist", "", define_archivist},
     {"spare", "", define_spare},
     {"check", "Measure a job's links and machines before it runs", define_check},
     {"check-probe", "", define_check_probe},

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "bootstrap/admin.hpp"
+#include "bootstrap/archive_notes.hpp"
 #include "bootstrap/attempt_note.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
@@ -97,6 +98,12 @@ std::string describe_job(const StatusOptions& options,
       std::istringstream(mailbox.read(Mailbox::kNewestOnDisk).value_or("")) >> written) {
     advice.age_on_disk =
         std::chrono::seconds(std::max<std::time_t>(std::time(nullptr) - written, 0));
+  }
+  if (const auto copied = bootstrap::ArchiveNotes(mailbox).time()) {
+    advice.has_archive = true;
+    if (*copied != 0)
+      advice.age_in_archive =
+          std::chrono::seconds(std::max<std::time_t>(std::time(nullptr) - *copied, 0));
   }
   // A shared state folder may lead to no launcher here.
   if (advice.attempt != 0 || !directions.attempt_of.empty())

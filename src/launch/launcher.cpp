@@ -21,6 +21,7 @@
 #include "launch/mpi/idle_nodes.hpp"
 #include "launch/mpi/mpi_ranks.hpp"
 #include "launch/mpi/preparation.hpp"
+#include "launch/named/archivist.hpp"
 #include "launch/named/errand_runner.hpp"
 #include "launch/named/noted_records.hpp"
 #include "launch/process/capacity.hpp"
@@ -319,6 +320,7 @@ class Launcher::Parts : private PlaceActions {
 
   void tend_ranks() {
     errands_.tick();
+    archivist_.tick();
     if (mpi_) idle_nodes_.tick(*mpi_, own_.stopped || is_interrupted());
     if (own_.joined) share_.note_first_map();
     if (ticks_ % kTendTicks == 0)
@@ -453,6 +455,7 @@ class Launcher::Parts : private PlaceActions {
     has_started_ = true;
     note_run(run);
     errands_.begin();
+    archivist_.begin();
     leave_all_directions();
     if (!gossip_log_.came_back() && !layout_.tasks && !job_.own_command.empty())
       gossip_log_.publish(kWayBack + way_back(job_.own_command, job_.named ? RunId::none : run));
@@ -522,6 +525,7 @@ class Launcher::Parts : private PlaceActions {
   StrandedWatch stranded_watch_{context_, faults_, config::Key::read(files_.at("key-file"))};
   LostMachines lost_machines_{context_};
   ErrandRunner errands_{context_};
+  Archivist archivist_{context_};
   RetiredNodes retired_nodes_{context_};
   HostWatch host_watch_{context_, std::bind_front(&Parts::move_machine, this)};
   IdleNodes idle_nodes_{context_};

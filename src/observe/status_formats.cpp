@@ -229,6 +229,11 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
   text += spares_text(diagnosis) + checkpoint_text(diagnosis);
   if (advice.age_on_disk)
     text += fmt::format("{:12}saved {:.0f} s ago\n", "On disk", seconds(*advice.age_on_disk));
+  if (const std::optional<Duration>& age = advice.age_in_archive; advice.has_archive) {
+    text +=
+        fmt::format("{:12}{}\n", "Archive",
+                    age ? fmt::format("copied {:.0f} s ago", seconds(*age)) : "no copy is known");
+  }
   if (diagnosis.replay) text += section("Replay", describe(*diagnosis.replay), std::identity());
   text += fmt::format("{:12}{}", "Answers", counted(diagnosis.answered, "node"));
   if (diagnosis.recovering > 0) text += fmt::format(", {} in a recovery", diagnosis.recovering);
@@ -289,6 +294,8 @@ std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
   if (diagnosis.checkpoint_age)
     all["seconds_since_checkpoint"] = seconds(*diagnosis.checkpoint_age);
   if (advice.age_on_disk) all["seconds_since_checkpoint_on_disk"] = seconds(*advice.age_on_disk);
+  if (advice.has_archive) all["seconds_since_copy_in_archive"] = nullptr;
+  if (advice.age_in_archive) all["seconds_since_copy_in_archive"] = seconds(*advice.age_in_archive);
   if (diagnosis.behind) all["seconds_behind"] = seconds(*diagnosis.behind);
   if (diagnosis.replay) all["replay"] = replay_json(*diagnosis.replay);
   if (diagnosis.link_conflicts) all["link_conflicts"] = *diagnosis.link_conflicts;

@@ -14,6 +14,8 @@ struct RunAdvice {
   std::optional<StandbyReport> standby = {};
   std::uint64_t attempt = 0;                 // Of a named run.
   std::optional<Duration> age_on_disk = {};  // Of the newest confirmed checkpoint.
+  bool has_archive = false;
+  std::optional<Duration> age_in_archive = {};  // Of its last copy, if one is known.
 };
 
 std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice);

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/printable.hpp"
+#include "bootstrap/archive_notes.hpp"
 #include "bootstrap/attempt_note.hpp"
 #include "config/log.hpp"
 #include "runtime/checkpoint_witness.hpp"
@@ -41,6 +42,15 @@ checkpoint::IdleDisks idle_disks_of(const config::Settings& settings) {
             return Mailbox(mailbox).leave(storage::DiskErrand::kNote, base::to_printable(errand));
           },
           [mailbox] { return read_note<checkpoint::DiskReplies>(mailbox, storage::kRepliesNote); }};
+}
+
+storage::ArchiveReport have_archived(const std::filesystem::path& mailbox, Rank process,
+                                     const storage::ArchiveRound& round) {
+  return bootstrap::ArchiveNotes(Mailbox(mailbox)).have_archived(process, round);
+}
+
+void note_time_of_archive(const std::filesystem::path& mailbox, storage::UnixSeconds at) {
+  bootstrap::ArchiveNotes(Mailbox(mailbox)).note_time(at);
 }
 
 }  // namespace
@@ -88,6 +98,8 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
       .keep_interval = settings.keep_interval,
       .archive = settings.archive.empty() ? "" : std::filesystem::absolute(settings.archive),
       .archive_interval = settings.archive_interval,
+      .archive_part = std::bind_front(have_archived, settings.mailbox, settings.process),
+      .on_archived = std::bind_front(note_time_of_archive, settings.mailbox),
       .named_run = named.run,
       .attempt = {named.number, named.nonce},
       .idle = idle_disks_of(settings),

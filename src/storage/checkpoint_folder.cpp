@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <charconv>
 #include <numeric>
+#include <thread>
 
 #include "base/checksum.hpp"
 #include "os/descriptor.hpp"
@@ -188,6 +189,18 @@ bool is_of_a_backup(const OpenFolder& files, const std::string& name) {
   return (CheckpointDescription::is_named(name) ||
           !CheckpointFolder::ranks_among({name}).empty()) &&
          may_be_stored_file(files, name);
+}
+
+constexpr auto kFirstWaitForRoom = std::chrono::milliseconds(25);
+constexpr auto kLastWaitForRoom = std::chrono::milliseconds(400);
+
+template <class Write>
+bool has_room_for(Write write) try {
+  write();
+  return true;
+} catch (const std::system_error& error) {
+  if (!is_lack_of_room(error)) throw;
+  return false;
 }
 
 // Another rank may still be removing what its make_room_for() has renamed. To help it in every save
@@ -508,15 +521,19 @@ void CheckpointFolder::write_part(const PartId& part, bool is_copy,
     files_.make_folder(folder_of(part.checkpoint));
     write_stored_file(files_, file_of(part, is_copy), base::encode(part), image, on_progress);
   };
-  with_room(files_, part.run, [&] {
-    try {
-      return write();
-    } catch (const std::system_error& error) {
-      if (!is_lack_of_room(error)) throw;
-    }
+  const auto write_after_removals = [&] {
+    if (has_room_for(write)) return;
     finish_removals(files_, part.checkpoint);
     write();
-  });
+  };
+  const auto write_with_room = [&] { with_room(files_, part.run, write_after_removals); };
+  // A file's name goes before its room does, and only the rank that removes it waits for that.
+  for (auto pause = kFirstWaitForRoom; !has_room_for(write_with_room); pause *= 4) {
+    std::this_thread::sleep_for(pause);
+    if (pause < kLastWaitForRoom) continue;
+    write_with_room();
+    break;
+  }
   files_.sync(folder_of(part.checkpoint));
   files_.sync();
 }
@@ -671,7 +688,8 @@ std::uintmax_t CheckpointFolder::room_for_next_checkpoint(const OnProgress& on_p
   std::uintmax_t largest = 0;
   std::uintmax_t all = 0;
   for (const std::string& name : files_.names_in()) {
-    if (!stamp_in(name, kCheckpoint)) continue;
+    // One from `create` has all ranks' parts, and so says nothing of this disk's share.
+    if (stamp_in(name, kCheckpoint).value_or(Stamp()).attempt.number == 0) continue;
     std::uintmax_t size = 0;
     for (const std::string& part : names_in_checkpoint(files_, name)) {
       if (const auto status = files_.status(Name(name) / part)) size += status->st_blocks * 512;

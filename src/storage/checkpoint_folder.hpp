@@ -94,7 +94,7 @@ class CheckpointFolder {
   std::set<Stamp> requested_checkpoints() const;
   // When it was last touched, by the file system's clock, or 0. That changes while its job lives.
   std::int64_t time_of_claim(const AttemptId& attempt) const;
-  // In bytes, if it is like the largest here.
+  // In bytes, if it is like the largest that ranks have written here.
   std::uintmax_t room_for_next_checkpoint(const OnProgress& on_progress = {}) const;
 
   // These return once what they made is synced. Kept checkpoints give way if they lack room.

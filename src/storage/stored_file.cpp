@@ -132,7 +132,10 @@ std::optional<FileOrigin> origin_of(const os::Descriptor& open, const OpenFolder
       ::statx(above.get(), "", AT_EMPTY_PATH, STATX_BTIME, &folder) != 0) {
     return std::nullopt;
   }
-  return FileOrigin{file.stx_ino, birth_in(file), birth_in(folder)};
+  struct statx disk {};
+  if (::statx(above.get(), "disk", 0, STATX_BTIME, &disk) != 0 && errno != ENOENT)
+    return std::nullopt;
+  return FileOrigin{file.stx_ino, birth_in(file), birth_in(folder), birth_in(disk)};
 }
 
 os::Descriptor create(const OpenFolder& folder, const OpenFolder::Name& name) {
@@ -168,11 +171,17 @@ void fill(const os::Descriptor& out, const std::filesystem::path& file,
 
 // Of two machines that share a folder, only one may be told of births.
 bool StoredFile::is_copy() const {
-  const std::optional<FileOrigin> seal = base::decode<FileOrigin>(body);
+  std::optional<FileOrigin> seal = base::decode<FileOrigin>(body);
+  if (base::Bytes first_form = body; !seal) {
+    first_form.push_back({});  // It has no `disks_birth`.
+    seal = base::decode<FileOrigin>(first_form);
+  }
   if (!seal) return false;
   const auto differ = [](auto one, auto other) { return one != 0 && other != 0 && one != other; };
-  if (differ(seal->birth, origin.birth) || differ(seal->folders_birth, origin.folders_birth))
+  if (differ(seal->birth, origin.birth) || differ(seal->folders_birth, origin.folders_birth) ||
+      differ(seal->disks_birth, origin.disks_birth)) {
     return true;
+  }
   // Inodes may be numbered anew at each mount. Births that are all alike may be made up.
   const bool births_tell = origin.birth != 0 && origin.birth != origin.folders_birth &&
                            seal->birth == origin.birth && seal->folders_birth != 0 &&

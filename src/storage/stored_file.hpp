@@ -14,8 +14,9 @@ struct FileOrigin {
   std::uint64_t inode = 0;
   std::uint64_t birth = 0;          // In nanoseconds, or 0 where the file system does not tell.
   std::uint64_t folders_birth = 0;  // Likewise. It shows a copy that is made of hard links.
+  std::uint64_t disks_birth = 0;    // Of `disk` beside it, which shows those in an emptied folder.
 
-  auto fields() { return std::tie(inode, birth, folders_birth); }
+  auto fields() { return std::tie(inode, birth, folders_birth, disks_birth); }
 };
 
 struct StoredFile {

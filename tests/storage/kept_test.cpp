@@ -1,6 +1,7 @@
 // Older checkpoints: kept, archived, copied out and gone back to, and power cuts in each of those.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/inotify.h>
 
 #include <fstream>
 #include <future>
@@ -212,6 +213,33 @@ TEST(KeptCheckpoints, StayIfTheRoomIsOnlyTakenByWhatAnotherRankIsStillRemoving) 
   });
   job.save_each(3, 3);
   EXPECT_THAT(marks_in(job.disks()), ElementsAre(1));
+}
+
+TEST(ASave, OnAFullDiskWaitsForTheRoomOfFilesThatHaveJustLostTheirNames) {
+  KeepingJob job;
+  job.settings.keep = 0;
+  std::atomic<int> tries = 0;
+  job.on_sync([&](const fs::path& path, int /*descriptor*/) {
+    return path.filename() == "rank-1" && ++tries <= 4 ? ENOSPC : 0;
+  });
+  job.save_each(1, 1);
+  EXPECT_EQ(job.restored(), "mark 1");
+}
+
+TEST(KeptCheckpoints, AreNeverListedOnceTheirRemovalForRoomHasBegun) {
+  const KeepingJob job;
+  job.save_each(1, 2);
+  const storage::CheckpointFolder disk(job.disk(0));
+  const storage::KeptCheckpoints kept(disk.files(), disk.list().run);
+  const os::Descriptor watch(::inotify_init1(IN_NONBLOCK));
+  ::inotify_add_watch(watch.get(), disk.files().path_of(kept.dispensable().front()).c_str(),
+                      IN_MOVE_SELF | IN_DELETE);
+  storage::with_room(disk.files(), disk.list().run, [tries = 0]() mutable {
+    if (++tries == 1) throw std::system_error(ENOSPC, std::generic_category());
+  });
+  std::array<std::uint32_t, 256> events{};
+  ASSERT_GT(::read(watch.get(), events.data(), sizeof events), 0);
+  EXPECT_EQ(events[offsetof(inotify_event, mask) / sizeof events[0]], IN_MOVE_SELF);
 }
 
 TEST(KeptCheckpoints, AreTouchedBeforeAPurgeWouldTakeThemAndKeepTheirAge) {

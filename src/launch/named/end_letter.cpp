@@ -1,10 +1,5 @@
 #include "launch/named/end_letter.hpp"
 
-#include <fcntl.h>
-#include <spawn.h>
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <iostream>
 #include <thread>
 
@@ -12,7 +7,7 @@
 #include "launch/cluster/channel.hpp"
 #include "launch/cluster/hosts.hpp"
 #include "launch/host/host_facts.hpp"
-#include "os/write_all.hpp"
+#include "launch/named/own_command.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -76,25 +71,7 @@ void deliver_letter_in_standard_input() {
 
 // If any of this fails, the run has still ended well.
 void send_messenger_with(const EndLetter& letter) {
-  const os::Descriptor input(::memfd_create("letter", MFD_CLOEXEC));
-  if (os::write_all(input.get(), base::to_printable(letter)) != 0) return;
-  ::lseek(input.get(), 0, SEEK_SET);
-  posix_spawn_file_actions_t files;
-  ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, input.get(), STDIN_FILENO);
-  for (const int output : {STDOUT_FILENO, STDERR_FILENO})
-    ::posix_spawn_file_actions_addopen(&files, output, "/dev/null", O_WRONLY, 0);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  ::posix_spawn_file_actions_addchdir_np(&files, "/");
-  posix_spawnattr_t how;
-  ::posix_spawnattr_init(&how);
-  ::posix_spawnattr_setflags(&how, POSIX_SPAWN_SETSID);
-  std::string name = "gridcast";
-  std::string command = "messenger";
-  const std::array<char*, 3> words{name.data(), command.data(), nullptr};
-  ::posix_spawn(nullptr, "/proc/self/exe", &files, &how, words.data(), environ);
-  ::posix_spawnattr_destroy(&how);
-  ::posix_spawn_file_actions_destroy(&files);
+  start_own_command("messenger", base::to_printable(letter));
 }
 
 }  // namespace gridcast::launch

@@ -7,6 +7,7 @@ import shutil
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
+from hard_links import empty_in_place
 from harness import GRIDCAST, PATIENCE, main, wait_until, within
 from named_runs.named_runs_test import NamedRunTest
 
@@ -65,15 +66,20 @@ class ACopiedFolder(FoldersTest):
             self.skipTest("this file system tells no birth times")
         self.put_back_beside_a_stale_disk(os.link)
 
-    def put_back_beside_a_stale_disk(self, copy: Callable[[str, str], object]) -> None:
+    def test_of_hard_links_in_the_emptied_folder_waits_too(self) -> None:
+        if self.assertEnds(self.spawn("stat", "--format=%W", self.folder)).strip() == "0":
+            self.skipTest("this file system tells no birth times")
+        self.put_back_beside_a_stale_disk(os.link, keeps_folder=True)
+
+    def put_back_beside_a_stale_disk(self, copy: Callable[[str, str], object], *, keeps_folder: bool = False) -> None:
         self.under_way(3, "--spares", "3,5")
         self.cut_power()
         backup = shutil.copytree(self.disk(0), self.folder / "backup", copy_function=copy)
         self.resume([0, 1])
         self.assert_goes_on()
         self.cut_power()
-        shutil.rmtree(self.disk(0))
-        shutil.copytree(backup, self.disk(0), copy_function=copy)
+        self.assertEnds(self.spawn("rm", "-r", *(self.disk(0).iterdir() if keeps_folder else [self.disk(0)])))
+        shutil.copytree(backup, self.disk(0), copy_function=copy, dirs_exist_ok=True)
         self.resume([0, 2])
         self.assert_waits_for_disks(0)
         self.resume([1])
@@ -81,8 +87,6 @@ class ACopiedFolder(FoldersTest):
 
 
 class ASnapshot(FoldersTest):
-    """Hard links stand in for it: the very files come back into the very folder."""
-
     def lose_the_first_disk_while_another_is_stale(self) -> tuple[Path, int]:
         """Gives a snapshot from when that became stale, and its step. The newest disk stays away."""
         self.machines, self.shared, self.flags = 3, False, ("--grid", "3x2", "--spares", "3,5")
@@ -95,8 +99,7 @@ class ASnapshot(FoldersTest):
         self.wait_for_flushes()
         step = self.restored_on(0)
         self.cut_power()
-        for entry in list(self.disk(0).iterdir()):
-            entry.rename(self.folder / f"gone-{entry.name}")
+        empty_in_place(self.disk(0))
         return snapshot, step
 
     def restored_on(self, machine: int) -> int:

@@ -5,6 +5,7 @@ import shutil
 import signal
 from pathlib import Path
 
+from hard_links import empty_in_place
 from harness import main
 from troubled_run import TroubledRun
 
@@ -13,8 +14,7 @@ class ASnapshotOfTheFirstOfTwoDisks(TroubledRun):
     def put_back_and_unmount_the_other(self, snapshot: Path) -> Path:
         for at in self.machines:  # So none writes in a folder that is half put back.
             self.signal_machine(at, signal.SIGSTOP)
-        for entry in list(self.disk(0).iterdir()):
-            entry.rename(self.folder / f"gone-{entry.name}")
+        empty_in_place(self.disk(0))
         shutil.copytree(snapshot, self.disk(0), copy_function=os.link, dirs_exist_ok=True)
         unmounted = self.disk(1).rename(self.folder / "unmounted")
         for at in self.machines:

@@ -1,5 +1,9 @@
 """The archive is the whole job's, and no machine's flags, folder or clock keep a checkpoint from it."""
 
+import json
+import os
+import re
+import signal
 from pathlib import Path
 
 from harness import BUILD, GRIDCAST, PATIENCE, main, unsanitized, wait_until, within
@@ -37,6 +41,35 @@ class AnArchive(TroubledRun, Site):
         job.must_say("confirmed 2")
         wait_until(lambda: list(self.folder.glob("**/archive-*/checkpoint-*")), "a copy")
         self.assertTrue(self.archived())
+
+    def freeze(self) -> None:
+        """The archive is a file system of its own, on which every write then hangs, and outlasts SIGKILL."""
+        setup = "mkdir archive && mkfs.ext4 -q archive.img 16M && mount -o loop archive.img archive"
+        entry = self.entries[0] = ["nsenter", "-t", self.enclosure("-m", setup).pid, "-m", "-w"]
+        self.plan(1, "--archive", "archive", "--archive-interval", "0s", "--disk-timeout", "3s", columns=3)
+        self.under_way()
+        wait_until(lambda: re.search(r"Archive +copied \d+ s ago", self.must_end(self.on(0, "status"))), "a copy")
+        self.addCleanup(self.succeed, *entry, "fsfreeze", "--unfreeze", "archive")
+        self.succeed(*entry, "fsfreeze", "--freeze", "archive")
+        self.assertTrue(self.machines[0].says("has not finished in `disk-timeout`"))
+
+    def test_that_hangs_holds_up_no_restart_and_no_end_and_shows_its_age(self) -> None:
+        self.freeze()
+        status = json.loads(self.must_end(self.on(0, "status", "--json")))
+        self.assertGreaterEqual(status["seconds_since_copy_in_archive"], 2)
+        dead = self.process_of(1)
+        os.kill(dead, signal.SIGKILL)
+        self.assertTrue(within(PATIENCE, lambda: self.process_of(1) != dead), self.output())
+        self.assertTrue(self.goes_on(), self.output())
+        self.steer("finish")
+        self.assert_all_end(0)
+
+    def test_that_fails_shows_in_the_status(self) -> None:
+        (self.folder / "archive").touch()
+        self.plan(1, "--archive", "archive", columns=2)
+        self.under_way()
+        self.assertTrue(self.machines[0].says("was not archived"))
+        self.assertRegex(self.must_end(self.on(0, "status")), "Archive +no copy is known")
 
     @unsanitized
     def test_gets_whole_rounds_from_machines_whose_clocks_differ(self) -> None:

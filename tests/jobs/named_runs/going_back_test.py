@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import main
+from harness import known_issue, main, symptom
 from named_runs.older_checkpoints_test import OlderCheckpointsTest
 
 
@@ -91,6 +91,27 @@ class ARequestToGoBack(OlderCheckpointsTest):
             for command in commands:
                 self.assertEnds(command)
         self.assert_resumes_from(step)
+
+    @known_issue(
+        "wrong report",
+        trigger="The power fails while the disks remove the checkpoint before the newest, and the run then goes back.",
+        effect="Disks that still had it keep their share. It is listed without some ranks, so `--verify` exits with 1.",
+        way_round="Verify each checkpoint that you need by `--name`. That one is thinned out in its turn.",
+    )
+    def test_keeps_no_checkpoint_that_other_disks_had_removed(self) -> None:
+        self.under_way(3)
+        self.pause()
+        [(name, step)] = self.listed("kept")
+        shutil.copytree(self.disk(1), self.folder / "earlier", ignore=shutil.ignore_patterns("[!cr]*", "run-*"))
+        self.resume()
+        self.assert_goes_on()
+        self.pause()
+        shutil.copytree(self.folder / "earlier", self.disk(1), dirs_exist_ok=True)  # As if it had been too slow.
+        self.flags += ("--keep", 9)
+        self.go_back(name)
+        self.assert_resumes_from(step)
+        with symptom("not in these folders"):
+            self.ask("checkpoints", "--verify", *self.disks())
 
 
 if __name__ == "__main__":

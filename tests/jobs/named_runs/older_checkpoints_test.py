@@ -5,7 +5,7 @@ import os
 import re
 import shutil
 
-from harness import known_issue, main, symptom, wait_until, within
+from harness import main, wait_until, within
 from named_runs.named_runs_test import NOT_FINISHED, STOPPED, NamedRunTest
 from network.sites_test import Site
 from troubled_run import TroubledRun
@@ -145,12 +145,20 @@ class ASmallDisk(TroubledRun, Site):
         self.assertTrue(self.goes_on(10), self.output())
         self.assertNotRegex(self.output(), "no room|No space|attempt 3")
 
-    @known_issue(
-        "lost job or node",
-        trigger="A run's archive is slow or hangs, and its disks have room for less than two and a half checkpoints.",
-        effect="The copy holds its checkpoint's files open, and saves are `refused` for room until it ends.",
-        way_round="Leave room for three checkpoints.",
-    )
+    def test_with_room_for_a_source_and_its_own_share_gets_a_place(self) -> None:
+        self.plan(4, standbys=1, columns=2)
+        self.steer("bytes", 1 << 20)  # So a copy takes 8 MiB, and a checkpoint 4 MiB of each disk.
+        self.under_way()
+        self.must_end(self.on(0, "checkpoints", *self.folder.glob("disk-*"), "--copy-to", "copy"))
+        self.cut_power()
+        for disk in self.folder.glob("disk-*"):
+            shutil.rmtree(disk)
+        mounts = self.enclosure("-m", "mkdir disk-0 && mount -t tmpfs -o size=14m none disk-0")
+        self.entries[0] = ["nsenter", "-t", mounts.pid, "-m", "-w"]
+        self.must_end(self.start(0, "--from-checkpoint", "--source", "copy", verb="create"))
+        self.start_all()
+        self.wait_for(lambda: self.last("confirmed") > 9, unless="no room|No space|none here has the run's record")
+
     def test_with_room_for_two_checkpoints_refuses_no_save_while_the_archive_hangs(self) -> None:
         self.plan(3, "--archive", "archive", columns=2)
         self.steer("bytes", 1 << 20)
@@ -162,8 +170,7 @@ class ASmallDisk(TroubledRun, Site):
         listed.mkdir(parents=True)
         os.mkfifo(listed / "description")  # Nobody writes to it, so to open it hangs.
         self.start_all()
-        with symptom("^(no room|No space)$"):
-            self.wait_for(lambda: self.last("confirmed") >= 10, unless="no room|No space")
+        self.wait_for(lambda: self.last("confirmed") >= 10, unless="no room|No space")
 
     def test_is_never_filled_with_kept_ones_so_the_program_can_write_there_too(self) -> None:
         self.plan(3, "--keep", 5, "--keep-interval", "0s", columns=2)
