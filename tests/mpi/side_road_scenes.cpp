@@ -183,6 +183,41 @@ void long_get_accumulates() {
   }
 }
 
+// Each call adds to its own row of the next rank's table.
+void accumulate_into_rows(int columns) {
+  constexpr int kRows = 4;
+  Ints table(static_cast<std::size_t>(kRows) * columns);
+  Ints before(columns);
+  const Ints addends = values_of(0, columns);
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Win_create(table.data(), MPI_Aint{4} * kRows * columns, 4, MPI_INFO_NULL, MPI_COMM_WORLD,
+                 &window);
+  std::array<MPI_Datatype, kRows> rows{};
+  for (int row = 0; row < kRows; ++row) {
+    const std::array whole = {kRows, columns};
+    const std::array part = {1, columns};
+    const std::array start = {row, 0};
+    MPI_Type_create_subarray(2, whole.data(), part.data(), start.data(), MPI_ORDER_C, MPI_INT,
+                             &rows[row]);
+    MPI_Type_commit(&rows[row]);
+  }
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Win_lock_all(0, window);
+  MPI_Accumulate(addends.data(), columns, MPI_INT, next, 0, 1, rows[1], MPI_SUM, window);
+  MPI_Raccumulate(addends.data(), columns, MPI_INT, next, 0, 1, rows[2], MPI_SUM, window, &request);
+  MPI_Get_accumulate(addends.data(), columns, MPI_INT, before.data(), columns, MPI_INT, next, 0, 1,
+                     rows[3], MPI_SUM, window);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);  // NOLINT(clang-analyzer-optin.mpi.MPI-Checker)
+  MPI_Win_unlock_all(window);
+  MPI_Win_free(&window);
+  for (int row = 0; row < kRows; ++row)
+    check(picked(table, 1, columns, row * columns) == (row == 0 ? Ints(columns) : addends));
+}
+
+void accumulates_into_rows() {
+  for (const int columns : {1, 5, 5000}) accumulate_into_rows(columns);
+}
+
 void send_beside_a_nonblocking_sum() {
   MPI_Datatype column = every(2, 300'000);
   for (const int kind : {0, 1, 2}) {
@@ -479,6 +514,7 @@ int main(int argc, char** argv) {
        [] { go_on_after([] { MPI_Comm_call_errhandler(MPI_COMM_WORLD, MPI_ERR_OTHER); }); }},
       {"swaps", swaps},
       {"threads_free_sends", threads_free_sends},
+      {"accumulates_into_rows", accumulates_into_rows},
       {"long_halos", long_halos},
       {"late_cancels_of_receives_from_any_rank", late_cancels_of_receives_from_any_rank},
       {"matched_receive_of_a_padded_type", matched_receive_of_a_padded_type},

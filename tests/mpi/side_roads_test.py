@@ -24,6 +24,9 @@ class SideRoads(ProviderTest):
     def test_a_long_get_accumulate_with_gaps_fetches_and_changes_its_own_cells(self) -> None:
         self.play("long_get_accumulates", flags=PAIR)
 
+    def test_an_accumulate_into_a_row_of_a_subarray_changes_that_row(self) -> None:
+        self.play("accumulates_into_rows", flags=PAIR)
+
     def test_a_nonblocking_sum_goes_on_while_its_rank_waits_in_a_send(self) -> None:
         self.play("send_beside_a_nonblocking_sum", flags=SQUARE)
 

@@ -1,10 +1,50 @@
-// Flaw 7 of open_mpi_flaws.hpp. MPI makes such a call atomic only element by element, so it may be
-// made in pieces that are short.
+// Flaws 7 and 8 of open_mpi_flaws.hpp. MPI makes such a call atomic only element by element, so it
+// may be made in pieces that are short.
 #include <span>
 
 #include "datatype.hpp"
 #include "open_mpi_flaws.hpp"
 #include "open_mpi_layouts.hpp"
+
+namespace gridcast::mpi {
+namespace {
+
+// The same cells as the given type's. Its lower bound is where they begin.
+class TargetType {
+ public:
+  TargetType(int count, MPI_Datatype given) : given_(given), type_(given) {
+    if (!is_open_mpi_4_over_provider() || bytes_in(count, given) == 0) return;
+    MPI_Aint bound = 0;
+    MPI_Aint extent = 0;
+    MPI_Aint first = 0;
+    MPI_Aint span = 0;
+    GRIDCAST_HOST(Type_get_extent)(given, &bound, &extent);
+    GRIDCAST_HOST(Type_get_true_extent)(given, &first, &span);
+    if (bound == first) return;
+    GRIDCAST_HOST(Type_create_resized)(given, first, extent, &type_);
+    GRIDCAST_HOST(Type_commit)(&type_);
+  }
+  TargetType(const TargetType&) = delete;
+  ~TargetType() {
+    if (type_ != given_) GRIDCAST_HOST(Type_free)(&type_);
+  }
+
+  MPI_Datatype get() const { return type_; }
+
+ private:
+  MPI_Datatype given_;
+  MPI_Datatype type_;
+};
+
+}  // namespace
+
+int accumulate(const void* data, int count, MPI_Datatype type, int rank, MPI_Aint at,
+               int their_count, MPI_Datatype their_type, MPI_Op op, MPI_Win window) {
+  return GRIDCAST_HOST(Accumulate)(data, count, type, rank, at, their_count,
+                                   TargetType(their_count, their_type).get(), op, window);
+}
+
+}  // namespace gridcast::mpi
 
 #ifdef OPEN_MPI
 namespace gridcast::mpi {
@@ -81,6 +121,13 @@ int call_in_pieces(Array origin, Array result, Array target, MPI_Op op, auto cal
 }  // namespace gridcast::mpi
 
 using namespace gridcast::mpi;
+
+GRIDCAST_ENTRY(Raccumulate)
+(const void* data, int count, MPI_Datatype type, int rank, MPI_Aint at, int their_count,
+ MPI_Datatype their_type, MPI_Op op, MPI_Win window, MPI_Request* request) {
+  return GRIDCAST_HOST(Raccumulate)(data, count, type, rank, at, their_count,
+                                    TargetType(their_count, their_type).get(), op, window, request);
+}
 
 GRIDCAST_ENTRY(Get_accumulate)
 (const void* data, int count, MPI_Datatype type, void* old, int old_count, MPI_Datatype old_type,

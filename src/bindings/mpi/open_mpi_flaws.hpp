@@ -13,6 +13,8 @@
 // 6. A blocking send polls only libfabric, so the rank's nonblocking collectives stand still.
 // 7. In 4.1, the target of an MPI_Get_accumulate that takes more than one message swaps two
 //    datatypes. If its own has gaps or does not begin at 0, it fetches and changes other cells.
+// 8. In 4.1, the target of an MPI_Accumulate takes the lower bound of a datatype without gaps for
+//    its first cell. So it adds to the first row of a subarray, whichever was meant.
 //
 // A program can reach the host without passing the drop-in, as by dlsym() or static linking. So the
 // job ends if Open MPI starts, receives a probed message or makes a request for buffered sends,
@@ -42,7 +44,9 @@ bool is_open_mpi_4_over_provider();
 
 // After the host's MPI_Init, for 1 and 6. The other calls are mended as they come.
 void mend_sends();
-// MPI_Start and MPI_Startall, under any host.
+// MPI_Accumulate, MPI_Start and MPI_Startall, under any host.
+int accumulate(const void* data, int count, MPI_Datatype type, int rank, MPI_Aint at,
+               int their_count, MPI_Datatype their_type, MPI_Op op, MPI_Win window);
 int start_request(MPI_Request* request);
 int start_requests(int count, MPI_Request* requests);
 

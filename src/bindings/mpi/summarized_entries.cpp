@@ -113,10 +113,10 @@ OTHER(Get, count, type,
       (void* room, int count, MPI_Datatype type, int rank, MPI_Aint at, int their_count,
        MPI_Datatype their_type, MPI_Win window),
       room, count, type, rank, at, their_count, their_type, window)
-OTHER(Accumulate, count, type,
-      (const void* data, int count, MPI_Datatype type, int rank, MPI_Aint at, int their_count,
-       MPI_Datatype their_type, MPI_Op op, MPI_Win window),
-      data, count, type, rank, at, their_count, their_type, op, window)
+SUMMARIZED_CALL(gridcast::mpi::accumulate, kNeverOffered, Accumulate, count, type,
+                (const void* data, int count, MPI_Datatype type, int rank, MPI_Aint at,
+                 int their_count, MPI_Datatype their_type, MPI_Op op, MPI_Win window),
+                data, count, type, rank, at, their_count, their_type, op, window)
 OTHER(Win_fence, 0, MPI_BYTE, (int hints, MPI_Win window), hints, window)
 OTHER(Win_flush, 0, MPI_BYTE, (int rank, MPI_Win window), rank, window)
 OTHER(Win_unlock, 0, MPI_BYTE, (int rank, MPI_Win window), rank, window)
