@@ -57,6 +57,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Going home, retiring, and slow ranks](decisions/retiring.md)
 - [When a whole row is lost](decisions/lost-rows.md)
 - [Saves after a lost row](decisions/saves-after-a-lost-row.md)
+- [Remaking lost copies without the program](decisions/remaking-copies-unasked.md)
 - [Keeping the nodes that a second lost row cuts off](decisions/keeping-needed-nodes.md)
 - [Choosing partners quickly, and once](decisions/choosing-partners-once.md)
 - [Checkpoints on disk](decisions/checkpoints-on-disk.md)

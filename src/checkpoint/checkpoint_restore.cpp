@@ -14,6 +14,7 @@ Outcome CheckpointSteps::find_checkpoint() {
     outcome = survey().wait();
     if (!finds_no_state(error_of(outcome))) return outcome;
   }
+  store_.seconds_remade_in.reset();
   outcome = disk_->load(&state_).wait();
   // Launchers have seated the ranks at the disks, but some have died or moved since. Only another
   // attempt can seat them again, or wait for the machines.
@@ -50,6 +51,13 @@ StepSequence CheckpointSteps::survey() {
   std::vector<Holding> held;
   Request request = survey_in_groups(group, held);
   Outcome outcome = co_await request;
+  if (!failed(outcome) && holdings_.back().escrow_on != 0) {
+    StepSequence taking = take_entrusted_images();
+    outcome = co_await taking;
+    if (failed(outcome)) co_return outcome;
+    request = survey_in_groups(group, held);
+    outcome = co_await request;
+  }
   if (failed(outcome)) co_return outcome;
   store_.confirmed.save = holdings_.back().size;
   const bool was_confirmed = holdings_.back().knows_of_checkpoint != 0;
@@ -94,6 +102,7 @@ Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held
       own.has_saved_by_request = store_.has_saved_by_request ? 1 : 0;
     }
     held.push_back({.size = store_.confirmed.save,
+                    .escrow_on = entrusted_images().empty() ? 0U : 1U,
                     .knows_of_checkpoint = store_.has_had_checkpoint() ? 1U : 0U});
     return maximum(std::as_bytes(std::span(held)), std::as_writable_bytes(std::span(holdings_)));
   });
@@ -246,9 +255,10 @@ StepSequence CheckpointSteps::fetch(Images CheckpointShare::*kept, Holding::Plac
 }
 
 StepSequence CheckpointSteps::remake_lost_copies() {
-  if (!second_partners().empty()) {
+  if (!second_partners().empty() && store_.seconds_remade_in != era_->version()) {
     StepSequence seconds = remake_second_copies();
     if (Outcome outcome = co_await seconds; failed(outcome)) co_return outcome;
+    if (is_side()) store_.seconds_remade_in = era_->version();
   }
   StepSequence firsts = remake();
   co_return co_await firsts;
@@ -297,11 +307,13 @@ StepSequence CheckpointSteps::remake() {
   if (failed(outcome)) co_return outcome;
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
   if (!stands_in) store_.confirmed.escrow = {};
+  if (is_side()) tell_of_mending();
   co_return outcome;
 }
 
 Outcome CheckpointSteps::end_restore(Outcome remade) {
   store_.confirm_names();
+  store_.seconds_remade_in.reset();
   store_.sizes = std::move(sizes_);
   session_.under_lock([this] { store_.replay.note_restore(); });
   store_.timer.note_going_back();

@@ -51,6 +51,7 @@ Outcome CheckpointSteps::save() {
   store_.wish_in_last_save = agenda.own_wish;
   store_.sizes = std::move(sizes_);
   store_.may_lack_room_for_forms = false;
+  store_.seconds_remade_in.reset();
   store_.disk.has_unwritten_checkpoint = true;
   if (agenda.stops) return stop(std::move(outcome));
   outcome = hand_over(agenda.petitions, std::move(outcome));

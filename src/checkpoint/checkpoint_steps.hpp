@@ -20,7 +20,8 @@ struct Holding {
   std::uint32_t copy_on = 0;    // 1 + the rank that has its copy.
   std::uint32_t escrow_on = 0;  // Likewise.
   std::uint32_t second_on = 0;  // Likewise.
-  // Only in the survey's last entry. All bytes are sent and hashed, so none may be padding.
+  // Only in the survey's last entry, whose `escrow_on` is whether a node has entrusted images. All
+  // bytes are sent and hashed, so none may be padding.
   std::uint32_t knows_of_checkpoint = 0;
 
   using Place = std::uint32_t Holding::*;
@@ -52,6 +53,7 @@ class CheckpointSteps {
         saves_(saves),
         self_(handle.identity().rank),
         ranks_(handle.identity().size) {
+    if (is_world()) turn_.emplace(session_);
     if (is_world() && saves != Saves::nothing) {
       const bool was_declared = std::exchange(store_.is_declared_replayable, false);
       leaves_moves_to_timestep_ = was_declared && whole == Collective::save;
@@ -70,6 +72,7 @@ class CheckpointSteps {
   Outcome restore();
   Outcome flush();
   Outcome flush_and_end(JobEnd end);
+  static StepSequence mend(CommHandle& side);
 
  private:
   friend class ReplaySteps;
@@ -126,6 +129,8 @@ class CheckpointSteps {
   Outcome stop(Outcome saved);
   Outcome find_checkpoint();
   StepSequence survey();
+  StepSequence shelter_lone_images();
+  void tell_of_mending() const;
   Request survey_in_groups(Rank group, std::vector<Holding>& held);
   bool spread_over_groups(Rank group);
   StepSequence fetch_lost_images();
@@ -143,9 +148,11 @@ class CheckpointSteps {
   // What rank 0 has chosen for the ranks of one home. It is sent as it lies, so it has no padding.
   struct HomeInMove {
     std::int32_t moves = 0;
-    // Of their third copies, if they get any: the first ranks of the two nodes.
+    // Of their third copies, if they get any: the first ranks of the nodes.
     Rank sender = -1;
-    Rank stand_in = -1;
+    std::uint32_t count_of_stand_ins = 0;
+    std::array<Rank, kMostStandIns + 1> stand_ins{};
+    std::int32_t successor = -1;  // A node.
   };
 
   // These are in timesteps.cpp.
@@ -168,10 +175,15 @@ class CheckpointSteps {
   Outcome choose_movers(const std::vector<Petition>& petitions, std::vector<HomeInMove>& homes);
   void plan_moves(const std::vector<Petition>& petitions, std::vector<HomeInMove>& homes);
   std::vector<ThirdCopy> third_copies(const std::vector<HomeInMove>& homes) const;
-  std::vector<engine::RankTrade> with_images_for_homes(const std::vector<ThirdCopy>& copies,
-                                                       const std::vector<HomeInMove>& homes) const;
+  std::vector<engine::RankTrade> images_for_homes(const std::vector<HomeInMove>& homes) const;
+  Outcome entrust_to_successor(const std::vector<HomeInMove>& homes);
+  std::span<std::byte> lay_out_held(const std::vector<PeerCount>& images);
+  Call exchange_third_copies(std::vector<ThirdCopy> copies, const std::vector<std::size_t>& sizes);
+  void keep_third_copies();
   Outcome entrust(const std::vector<HomeInMove>& homes);
   StepSequence take_images_sent_home(std::vector<Rank> at_home);
+  std::vector<PeerCount> entrusted_images() const;
+  StepSequence take_entrusted_images();
   RankTable present_ranks() const;
   Map map_of(const engine::NodeCounters& known) const;
 
@@ -187,6 +199,7 @@ class CheckpointSteps {
   const Rank self_;
   const int ranks_;
 
+  std::optional<Session::ProgramsTurn> turn_;
   std::optional<DiskSteps> disk_;
   std::shared_ptr<const engine::NewEra> era_;
   std::optional<StateImage> image_;

@@ -45,9 +45,20 @@ Images Images::split_off_after(std::size_t count) {
   return rest;
 }
 
+std::span<std::byte> CheckpointShare::image_of(Rank rank) const {
+  for (const Images* images : {&own, &copies, &seconds, &escrow}) {
+    if (const std::span<std::byte> image = images->of(rank); !image.empty()) return image;
+  }
+  return {};
+}
+
 void CheckpointStore::catch_up(int incarnation) {
   if (const std::shared_ptr<PendingCall> request = std::exchange(request_, {}).lock())
     request->session->await(*request, std::nullopt, Session::Asker::library);
+  take_stock(incarnation);
+}
+
+void CheckpointStore::take_stock(int incarnation) {
   if (is_draft_confirmed_.exchange(false)) {
     std::swap(confirmed, draft);
     confirm_names();

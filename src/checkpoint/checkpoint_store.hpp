@@ -1,5 +1,6 @@
 // What one rank holds of the job's checkpoints. It belongs to the session, so it outlives every
-// call that uses its memory. Only the thread that is in a call on the world touches it.
+// call that uses its memory. Only the thread that is in a call on the world touches it, or
+// else the attendant (client/session_mending.cpp).
 #pragma once
 
 #include <atomic>
@@ -22,7 +23,7 @@ class Images {
   // Forgets what it held. The memory is used again, since fresh pages are slow, unless a copy of
   // this still has it.
   void make_room_for(std::vector<PeerCount> images, ImageMemory& memory);
-  const std::vector<PeerCount>& list() const { return list_; }  // Ascending by rank.
+  const std::vector<PeerCount>& list() const { return list_; }  // In the order in which they lie.
   std::span<std::byte> bytes() const { return {bytes_.get(), size_}; }
   std::span<std::byte> of(Rank rank) const;
   // It keeps its first `count` images, and gives the rest, which stay where they lie.
@@ -43,6 +44,8 @@ struct CheckpointShare {
   Images escrow;      // What it keeps as a stand-in: after a restore, or while ranks move.
   Sequence save = 0;  // That made it, as in an engine::Moment, or 0 if this rank does not know.
   base::Bytes names;  // Only on rank 0: the engine::StoredNames for its record, if any.
+
+  std::span<std::byte> image_of(Rank rank) const;  // Wherever it lies.
 };
 
 using engine::GridDamage;
@@ -64,11 +67,15 @@ class CheckpointStore final : public client::CheckpointLayer {
   // Once the step that they were noted for has succeeded.
   void confirm_names() { confirmed.names = std::exchange(noted_names_, {}); }
   Outcome restore_for_newcomers(CommHandle& world) override;
+  PendingCall* begin_mending(std::unique_ptr<CommHandle> side) noexcept override;
+  PendingCall* go_on_mending() noexcept override;
+  void drop_mending() noexcept override;
   client::ReplayLayer& replay_layer() override { return replay; }
 
   // First in every save and restore. It waits for a save that is open as a request. A new
   // incarnation holds nothing, since it cannot know what was confirmed while it was out.
   void catch_up(int incarnation);
+  void take_stock(int incarnation);  // The same, for one who knows that no save is open.
   // The draft becomes the checkpoint if this call succeeds.
   void confirm_by(PendingCall& call) {
     call.notes_success_in = &is_draft_confirmed_;
@@ -122,6 +129,8 @@ class CheckpointStore final : public client::CheckpointLayer {
   Wish wish_in_last_save = Wish::stay;  // Since the last restore.
   bool is_declared_replayable = false;  // The timestep that this rank is in.
   bool has_saved_by_request = false;
+  bool has_taken_entrusted = false;  // From its node, which has them at most once.
+  std::optional<std::pair<engine::Era, engine::ReplayNumber>> seconds_remade_in;  // Alike on all.
   std::optional<Outcome>
       flush_beside_leavers;  // Of the last restore. See client/session_leaving.cpp.
   std::shared_ptr<const engine::NewEra> era_of_request;  // Until this has caught up with it.
@@ -133,6 +142,8 @@ class CheckpointStore final : public client::CheckpointLayer {
 
   void follow_map_of_request(const engine::NewEra& era) noexcept;
 
+  std::unique_ptr<CommHandle> side_;
+  std::optional<StepSequence> mending_;
   int incarnation_ = 0;
   bool has_forgotten_one_ = false;
   GridDamage saved_under_;   // Any thread may write it, just before the draft is confirmed.

@@ -32,6 +32,7 @@
 //
 // checkpoint_save.cpp and checkpoint_restore.cpp have the steps, and this file what both share.
 // timesteps.cpp has the step by which begin_timestep() finds whether to save.
+// mending.cpp has those by which lost copies are remade before any program asks for a restore.
 // replay.hpp has those by which a newcomer restores alone.
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
 // disk_steps.hpp has the steps that a job with checkpoints on disk makes before these.
@@ -136,6 +137,8 @@ Outcome Communicator::restore(const RankState& state) {
   const os::StandardArithmetic arithmetic;
   const CheckpointStore& store = CheckpointStore::of(*handle_);
   const bool is_world = handle_->identity().id == engine::CommunicatorId::world;
+  std::optional<client::Session::ProgramsTurn> turn;
+  if (is_world) turn.emplace(*handle_->session);
   if (std::optional<Outcome> alone = is_world ? restore_alone(*handle_, state) : std::nullopt)
     return std::move(*alone);
   for (;;) {

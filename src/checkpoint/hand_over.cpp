@@ -8,20 +8,26 @@
 //   entrust  exchange   each image that a mover holds is copied to a stand-in, by its other holder.
 //                       So is each that is unsafe on the map without the movers.
 //                       If the move will be replayed, movers also send their own images home.
+//   successor exchange  only if that is not safe enough: the one mover sends all that it holds to
+//                       an idle node
 //   move     barrier    the movers' nodes leave instead, so this fails with `restore_needed`.
 //                       It succeeds if all of them have declined, or must stay.
 //
 // Invariants, which tests/model/checkpoints.pml checks with -DMOVES:
 //
 // 1. A node goes only once `entrust` has succeeded. So every image is still on two nodes, and the
-//    checkpoint outlives a death during the move.
+//    checkpoint outlives every loss that it would have outlived without the move (safe_moves.pml).
 // 2. A third copy is dropped with its checkpoint, or by a restore that finds the second safe.
 // 3. Every rank goes on from restore(), as the newcomer must. None returns from the save to a place
 //    in its program that the newcomer will not pass.
 //
-// A home keeps those images only to spare its ranks their fetch. They count as no copy, and are
-// used only if they are of the confirmed checkpoint. tests/model/sent_home.pml checks that.
+// A successor gets the next ranks that need a holder. The first survey then finds that its node has
+// images, and has one more step, `entrusted`, in which those become its ranks' third copies.
+//
+// A home keeps its ranks' images only to spare its ranks their fetch. They count as no copy, and
+// are used only if they are of the confirmed checkpoint. tests/model/sent_home.pml checks that.
 #include <algorithm>
+#include <set>
 
 #include "checkpoint/checkpoint_steps.hpp"
 
@@ -77,7 +83,11 @@ Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outco
   const RankTable& ranks = handle_.identity().homes;
   const auto moves = [&](Rank rank) { return homes[rank / ranks.per_node()].moves != 0; };
   // Each of its ranks asks, or another node's going could fail that rank's call first.
-  if (moves(self_)) session_.hand_over(petitions[ranks.rank_from(ranks.home(self_))].wish);
+  const std::int32_t successor = homes[self_ / ranks.per_node()].successor;
+  const bool has_lost_successor =
+      successor >= 0 && std::ranges::count(session_.counters().listeners, node_id(successor)) == 0;
+  if (moves(self_) && !has_lost_successor)
+    session_.hand_over(petitions[ranks.rank_from(ranks.home(self_))].wish);
   Request request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
   outcome = request.wait();
   if (Access::report(outcome).was_withdrawn) {
@@ -115,18 +125,22 @@ Outcome CheckpointSteps::choose_movers(const std::vector<Petition>& petitions,
 void CheckpointSteps::plan_moves(const std::vector<Petition>& petitions,
                                  std::vector<HomeInMove>& homes) {
   const RankTable ranks = present_ranks();
-  const Map map = map_of(session_.counters());
-  const std::vector<NodeId> movers = gridcast::choose_movers(map, ranks, petitions, partners());
-  if (movers.empty()) return;
-  for (const NodeId node : movers)
-    homes[ranks.holders().number_of(ranks.holders().home_held_by(node).value())].moves = 1;
+  const engine::NodeCounters known = session_.counters();
+  const Map map = map_of(known);
   FailureDomains domains = store_.domains(*era_);
   domains.dead = map.dead_nodes();
   domains.cuts = map.cuts();
-  for (const auto& [of, from, to] : choose_stand_ins(ranks, domains, partners(), movers)) {
+  const Move move = choose_move(map, ranks, domains, petitions, keepers(), known.listeners);
+  for (const NodeId node : move.movers) {
+    HomeInMove& home = homes[ranks.holders().number_of(ranks.holders().home_held_by(node).value())];
+    home.moves = 1;
+    if (move.successor) home.successor = static_cast<std::int32_t>(index(*move.successor));
+  }
+  for (const auto& [of, from, to] : move.copies) {
     if (ranks.slot(of) != 0) continue;
-    homes[of / ranks.per_node()].sender = from;
-    homes[of / ranks.per_node()].stand_in = to;
+    HomeInMove& home = homes[of / ranks.per_node()];
+    home.sender = from;
+    home.stand_ins.at(home.count_of_stand_ins++) = to;
   }
 }
 
@@ -134,16 +148,17 @@ std::vector<ThirdCopy> CheckpointSteps::third_copies(const std::vector<HomeInMov
   const auto per_node = static_cast<Rank>(handle_.identity().homes.per_node());
   std::vector<ThirdCopy> copies;
   for (Rank first = 0; const HomeInMove& home : homes) {
-    for (Rank slot = 0; home.stand_in >= 0 && slot < per_node; ++slot)
-      copies.push_back({first + slot, home.sender + slot, home.stand_in + slot});
+    for (const Rank stand_in : std::span(home.stand_ins).first(home.count_of_stand_ins)) {
+      for (Rank slot = 0; slot < per_node; ++slot)
+        copies.push_back({first + slot, home.sender + slot, stand_in + slot});
+    }
     first += per_node;
   }
   return copies;
 }
 
-// Empty if no mover has ranks of another home. A mover has no part in the third copies.
-std::vector<engine::RankTrade> CheckpointSteps::with_images_for_homes(
-    const std::vector<ThirdCopy>& copies, const std::vector<HomeInMove>& homes) const {
+std::vector<engine::RankTrade> CheckpointSteps::images_for_homes(
+    const std::vector<HomeInMove>& homes) const {
   const RankTable ranks = present_ranks();
   std::vector<engine::RankTrade> deliveries;
   for (const auto& [home, holder] : ranks.holders().moves()) {
@@ -153,49 +168,134 @@ std::vector<engine::RankTrade> CheckpointSteps::with_images_for_homes(
       deliveries.push_back({rank, rank, store_.sizes[rank]});
     }
   }
-  if (deliveries.empty()) return {};
-  for (const auto& [of, from, to] : copies) deliveries.push_back({from, to, store_.sizes[of]});
   return deliveries;
 }
 
-// The draft is not in use, so this needs no memory beyond a save's.
-Outcome CheckpointSteps::entrust(const std::vector<HomeInMove>& homes) {
-  CheckpointShare& draft = store_.draft;
+Outcome CheckpointSteps::entrust_to_successor(const std::vector<HomeInMove>& homes) {
+  const RankTable& ranks = handle_.identity().homes;
+  const auto mover = std::ranges::find_if(homes, &HomeInMove::moves);
+  const auto first = static_cast<Rank>((mover - homes.begin()) * ranks.per_node());
+  const auto is_on_mover = [&](Rank rank) { return ranks.home(rank) == ranks.home(first); };
+  engine::Entrusted entrusted{node_id(mover->successor), store_.confirmed.save};
   std::vector<engine::RankTrade> deliveries;
   const auto spell = [&](PendingCall& /*pending*/) {
-    std::vector<ThirdCopy> copies = third_copies(homes);
-    pattern_.name = pattern_name(pattern_name("entrust", copies).c_str(), store_.sizes);
-    std::vector<PeerCount> coming;
-    std::vector<PeerCount> going;
-    std::ranges::sort(copies, {}, [](const ThirdCopy& it) { return std::pair(it.to, it.of); });
-    for (const ThirdCopy& copy : copies) {
-      const std::size_t size = store_.sizes[copy.of];
-      if (copy.to == self_) pattern_.receives.push_back({copy.from, size});
-      if (copy.to == self_) coming.push_back({copy.of, size});
-      if (copy.from == self_) pattern_.sends.push_back({copy.to, size});
-      if (copy.from == self_) going.push_back({copy.of, size});
+    std::set<Rank> held;
+    for (Rank rank = 0; rank < ranks_; ++rank) {
+      if (is_on_mover(rank) || is_on_mover(partners()[rank])) held.insert(rank);
     }
-    if (base_ && !copies.empty()) deliveries = with_images_for_homes(copies, homes);
-    const auto goes_home = [this](const auto& it) { return it.from == self_ && it.to == self_; };
-    if (!deliveries.empty()) pattern_.name.clear();
-    if (std::ranges::any_of(deliveries, goes_home)) {
-      pattern_.sends = {{self_, store_.sizes[self_]}};
-      return exchange(store_.confirmed.own.bytes(), {});
+    for (const auto& [of, keeper] : second_partners()) {
+      if (is_on_mover(keeper)) held.insert(of);
     }
-    if (!coming.empty()) draft.own.make_room_for(coming, memory_);
-    if (!going.empty()) draft.copies.make_room_for(going, memory_);
-    for (const auto& [rank, size] : going) {
-      const Images& held = rank == self_ ? store_.confirmed.own : store_.confirmed.copies;
-      memory_.copy(held.of(rank), draft.copies.of(rank).data());
+    for (const ThirdCopy& copy : third_copies(homes)) {
+      if (is_on_mover(copy.to)) held.insert(copy.of);
     }
-    return exchange(going.empty() ? std::span<std::byte>() : draft.copies.bytes(),
-                    coming.empty() ? std::span<std::byte>() : draft.own.bytes());
+    for (const Rank of : held) {
+      const Rank sender = first + static_cast<Rank>(ranks.slot(of));
+      entrusted.images.push_back({of, store_.sizes[of]});
+      deliveries.push_back({sender, sender, store_.sizes[of]});
+    }
+    if (!is_on_mover(self_)) return exchange({}, {});
+    const auto input = lay_out_held(entrusted.in_slot(ranks.slot(self_), ranks.per_node()));
+    pattern_.sends = {{self_, input.size()}};
+    return exchange(input, {});
+  };
+  return step("successor", spell,
+              [&](engine::CollectiveArgs& call) {
+                call.deliveries = deliveries;
+                call.entrusts = entrusted;
+              })
+      .wait();
+}
+
+// The draft is not in use, so these two need no memory beyond a save's.
+std::span<std::byte> CheckpointSteps::lay_out_held(const std::vector<PeerCount>& images) {
+  if (images.empty()) return {};
+  store_.draft.copies.make_room_for(images, memory_);
+  for (std::byte* next = store_.draft.copies.bytes().data(); const auto& [rank, size] : images)
+    memory_.copy(store_.confirmed.image_of(rank), std::exchange(next, next + size));
+  return store_.draft.copies.bytes();
+}
+
+// Those that this rank has already go first in the draft, and the new ones after them.
+Call CheckpointSteps::exchange_third_copies(std::vector<ThirdCopy> copies,
+                                            const std::vector<std::size_t>& sizes) {
+  std::vector<PeerCount> kept = store_.confirmed.escrow.list();
+  std::erase_if(kept, [&](const PeerCount& held) {
+    return std::ranges::count(copies, std::pair(held.peer, self_),
+                              [](const ThirdCopy& it) { return std::pair(it.of, it.to); }) > 0;
+  });
+  const std::vector<PeerCount> held = kept;
+  std::vector<PeerCount> going;
+  std::ranges::sort(copies, {}, [](const ThirdCopy& it) { return std::pair(it.to, it.of); });
+  for (const ThirdCopy& copy : copies) {
+    const std::size_t size = sizes[copy.of];
+    if (copy.to == self_) pattern_.receives.push_back({copy.from, size});
+    if (copy.to == self_) kept.push_back({copy.of, size});
+    if (copy.from == self_) pattern_.sends.push_back({copy.to, size});
+    if (copy.from == self_) going.push_back({copy.of, size});
+  }
+  if (pattern_.receives.empty()) return exchange(lay_out_held(going), {});
+  store_.draft.own.make_room_for(std::move(kept), memory_);
+  std::span<std::byte> room = store_.draft.own.bytes();
+  for (const auto& [rank, size] : held)
+    memory_.copy(store_.confirmed.escrow.of(rank), std::exchange(room, room.subspan(size)).data());
+  return exchange(lay_out_held(going), room);
+}
+
+void CheckpointSteps::keep_third_copies() {
+  if (!pattern_.receives.empty()) std::swap(store_.confirmed.escrow, store_.draft.own);
+}
+
+// A mover without a successor has no part in the third copies.
+Outcome CheckpointSteps::entrust(const std::vector<HomeInMove>& homes) {
+  const bool has_successor = std::ranges::find_if(homes, &HomeInMove::moves)->successor >= 0;
+  std::vector<engine::RankTrade> deliveries;
+  const auto spell = [&](PendingCall& /*pending*/) {
+    const std::vector<ThirdCopy> copies = third_copies(homes);
+    if (base_ && !copies.empty() && !has_successor) deliveries = images_for_homes(homes);
+    if (deliveries.empty()) {
+      pattern_.name = pattern_name(pattern_name("entrust", copies).c_str(), store_.sizes);
+      return exchange_third_copies(copies, store_.sizes);
+    }
+    const bool goes_home = std::ranges::count(deliveries, self_, &engine::RankTrade::from) > 0;
+    for (const auto& [of, from, to] : copies) deliveries.push_back({from, to, store_.sizes[of]});
+    if (!goes_home) return exchange_third_copies(copies, store_.sizes);
+    pattern_.sends = {{self_, store_.sizes[self_]}};
+    return exchange(store_.confirmed.own.bytes(), {});
   };
   Outcome outcome = step("entrust", spell, [&](engine::CollectiveArgs& call) {
                       call.deliveries = deliveries;
                     }).wait();
-  if (!failed(outcome) && !pattern_.receives.empty()) std::swap(store_.confirmed.escrow, draft.own);
-  return outcome;
+  if (failed(outcome)) return outcome;
+  keep_third_copies();
+  return has_successor ? entrust_to_successor(homes) : outcome;
+}
+
+std::vector<PeerCount> CheckpointSteps::entrusted_images() const {
+  if (!era_->entrusted || store_.has_taken_entrusted) return {};
+  const RankTable& ranks = handle_.identity().homes;
+  return era_->entrusted->in_slot(ranks.slot(self_), ranks.per_node());
+}
+
+// Each of a successor's ranks sends them to itself, from what its node has kept.
+StepSequence CheckpointSteps::take_entrusted_images() {
+  const auto spell = [&](PendingCall& /*pending*/) {
+    const std::vector<PeerCount> images = entrusted_images();
+    if (images.empty()) return exchange({}, {});
+    store_.draft.own.make_room_for(images, memory_);
+    store_.draft.copies.make_room_for(images, memory_);  // It is never read.
+    pattern_.sends = pattern_.receives = {{self_, store_.draft.own.bytes().size()}};
+    return exchange(store_.draft.copies.bytes(), store_.draft.own.bytes());
+  };
+  Request request = step("entrusted", spell, [this](engine::CollectiveArgs& call) {
+    call.sends_heard_images = !pattern_.sends.empty();
+  });
+  Outcome outcome = co_await request;
+  if (failed(outcome) || pattern_.sends.empty()) co_return outcome;
+  keep_third_copies();
+  store_.confirmed.save = era_->entrusted.value().save;
+  store_.has_taken_entrusted = true;
+  co_return outcome;
 }
 
 // A step of a replay. Each of these ranks sends its image to itself, from what its node has kept.

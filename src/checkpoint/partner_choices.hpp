@@ -14,14 +14,6 @@
 
 namespace gridcast::checkpoint {
 
-struct Keepers {
-  std::vector<Rank> partners;  // By rank. See grid/partners.hpp.
-  std::vector<SecondPartner> seconds;
-
-  auto fields() { return std::tie(partners, seconds); }
-  bool operator==(const Keepers&) const = default;
-};
-
 // A hash of all that a choice depends on.
 using ChoiceKey = std::pair<std::uint64_t, std::uint64_t>;
 

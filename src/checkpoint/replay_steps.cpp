@@ -240,9 +240,7 @@ StepSequence ReplaySteps::trade_records() {
     });
     return images_.exchange(going.bytes(), coming.bytes());
   };
-  Request request = images_.step("records", spell, [this](engine::CollectiveArgs& call) {
-    call.restores_names = std::ranges::binary_search(newcomers_, self_);
-  });
+  Request request = images_.step("records", spell);
   Outcome outcome = co_await request;
   if (failed(outcome)) co_return outcome;
   const engine::DigestKeepers keepers = images_.digest_keepers();

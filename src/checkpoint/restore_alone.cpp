@@ -40,7 +40,10 @@ std::optional<Outcome> restore_alone(CommHandle& world, const RankState& state) 
   CheckpointStore& store = CheckpointStore::of(world);
   if (session.out_of_reach()) return std::nullopt;
   bool is_due = false;
-  session.under_lock([&] { is_due = store.replay.newcomer == Newcomer::lacks_image; });
+  session.under_lock([&] {
+    is_due = store.replay.newcomer == Newcomer::lacks_image ||
+             store.replay.newcomer == Newcomer::has_image;
+  });
   if (!is_due) return std::nullopt;
   const auto report = std::make_shared<OutcomeData>(
       OutcomeData{.identity = world.status->identity,

@@ -24,6 +24,18 @@ class CheckpointLayer {
   // For a rank that has offered to leave, and so has no state. See session_leaving.cpp.
   virtual Outcome restore_for_newcomers(CommHandle& world) = 0;
   virtual ReplayLayer& replay_layer() = 0;
+  // These three are like ReplayLayer's for its steps. See session_mending.cpp.
+  virtual PendingCall* begin_mending(std::unique_ptr<CommHandle> side) noexcept = 0;
+  virtual PendingCall* go_on_mending() noexcept = 0;
+  virtual void drop_mending() noexcept = 0;
+};
+
+// How far a rank has come with remaking lost copies.
+struct Mending {
+  bool is_due = false;          // The latest era's has yet to begin.
+  PendingCall* step = nullptr;  // It may be of an era that is over.
+  bool is_attended = false;     // The attendant is making a step, of this or of a replay.
+  int turns = 0;                // Of the program's.
 };
 
 }  // namespace gridcast::client

@@ -94,6 +94,11 @@ class Endpoint {
   // empty.
   virtual void note_change(std::span<const Rank> /*left*/, std::span<const Rank> /*came*/,
                            std::span<const Rank> /*roster*/) noexcept {}
+  // From now on, something other than the program calls `attend` after a notice that
+  // tells_of_a_loss(), after call_attendant(), and after any notice while it last returned true.
+  // Null ends that, and waits for it.
+  virtual void set_attendant(std::function<bool()> attend) = 0;
+  virtual void call_attendant() = 0;
   // After the last notice: returns once no thread of the driver runs.
   virtual void hang_up() {}
 

@@ -74,7 +74,11 @@ std::shared_ptr<CommHandle> Names::reopen(const CommHandle& from, std::string_vi
   const auto found = by_path_.find(path);
   if (found == by_path_.end()) {
     // Only the first search counts, since the members may give theirs up at any time after theirs.
-    missed_.insert(left_out_.extract(path));
+    const auto split = left_out_.find(path);
+    if (split != left_out_.end() && std::ranges::count(split->second, ancestor.id) > 0) {
+      missed_.insert(path);
+      left_out_.erase(split);
+    }
     explain_miss(ancestor, name);
     return nullptr;
   }
@@ -144,8 +148,8 @@ void Names::on_restored(engine::NamesRestored&& restored) {
 
 bool Names::is_left_out_again(const CommIdentity& parent, std::string_view name) {
   if (missed_.empty() || !standing_.is_current(parent)) return false;
-  const auto sought = missed_.extract(engine::path_below(parent.name, name));
-  return sought && sought.mapped() == parent.id;
+  // The parent may have been made again since, while the members have reopened their parts.
+  return missed_.erase(engine::path_below(parent.name, name)) > 0;
 }
 
 void Names::on_call(CommStatus& status, bool makes_communicator) {

@@ -25,6 +25,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "client/comm_handle.hpp"
 #include "client/standing.hpp"
@@ -73,7 +74,6 @@ class Names {
 
     bool is_set_aside() const { return status->has_left; }
   };
-  using Parents = std::map<std::string, engine::CommunicatorId>;  // Of splits, by their paths.
 
   static std::shared_ptr<CommHandle> hold(Named& named, const std::shared_ptr<Session>& session);
   Named* entry_of(const CommStatus& status);  // Null if it has no name.
@@ -91,8 +91,9 @@ class Names {
   std::map<std::string, Named, std::less<>> by_path_;  // Unopened, held, dropped or set aside.
   std::vector<std::shared_ptr<CommStatus>> dropped_;
   std::vector<std::shared_ptr<CommStatus>> given_up_;  // Only without checkpoints.
-  Parents left_out_;  // Those that stood in the last restore, and gave this rank no part.
-  Parents missed_;    // Those among them that were sought, with only splits since.
+  engine::AncestorsByPath left_out_;  // Splits that stood in the last restore, and gave it no part.
+  // Those among them that were sought as their members would find them, with only splits since.
+  std::set<std::string, std::less<>> missed_;
 };
 
 }  // namespace gridcast::client

@@ -22,6 +22,7 @@ class NoticeReader {
   template <class Done>
   bool wait_until(Lock& lock, std::optional<Duration> timeout, Done done);
   void hear_outcomes_so_far(Lock& lock);
+  bool is_reading() const { return receiving_; }  // Some thread is.
   // Those that came while no thread was in the library. It costs next to nothing if there are none.
   void hear_waiting_notices(Lock& lock);
   // For a thread that has itself ended a call, for which another may be waiting.

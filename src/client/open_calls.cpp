@@ -167,6 +167,11 @@ bool OpenCalls::any_has_custom_operation() const {
   return std::ranges::any_of(calls_, [](const auto& open) { return bool(open.second->combine); });
 }
 
+bool OpenCalls::any_confirms_a_save() const {
+  return std::ranges::any_of(
+      calls_, [](const auto& open) { return open.second->notes_success_in != nullptr; });
+}
+
 void OpenCalls::log_unchecked_failures() {
   for (const auto& known : std::exchange(unchecked_, {})) {
     if (const auto failure = known.lock()) failure->log_once();

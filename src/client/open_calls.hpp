@@ -45,6 +45,7 @@ class OpenCalls {
   bool has_unawaited() const { return !unawaited_.empty() || !held_ends_.empty(); }
   bool all_outlive_exit() const;
   bool any_has_custom_operation() const;
+  bool any_confirms_a_save() const;
   // Those of earlier calls that the program still holds, and has not looked at.
   void log_unchecked_failures();
   void watch(OutcomeData& failure);  // Makes it one of those.

@@ -22,6 +22,7 @@ void Session::release(Session* session) {
 void Session::leave() noexcept {
   try {
     if (never_leaves_ || standing_.halted || out_of_reach() || endpoint_->abandoned()) return;
+    const ProgramsTurn turn(*this);
     Lock lock(mutex_);
     // A join() that throws is a death. Its node may not even have begun to take requests.
     if (!has_joined_) return;
@@ -65,6 +66,7 @@ void Session::fail_open_batches() {
 }
 
 void Session::leave_now() {
+  const ProgramsTurn turn(*this);
   if (const Lock lock(mutex_); !calls_.empty() || !mail_->is_idle()) {
     throw std::invalid_argument("a rank cannot leave with a call open: wait for that first");
   }
@@ -105,6 +107,7 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
   } else if (auto* era = std::get_if<engine::NewEra>(&notice)) {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
     numbering_.note_era(latest_era_->number);
+    mending_.is_due = latest_era_->mends;
     names_.expect_restores();
     replay_.on_new_era();
     if (hold_.news && world_) skip_to_open_call();
@@ -133,6 +136,7 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     calls_.fail_all(has_moved ? Error::moved : Error::evicted);
   }
   mail_->keep_up();
+  call_attendant();
 }
 
 // As abandon() does, but without a wait. If the leader wakes, the node can rejoin.
@@ -149,7 +153,9 @@ void Session::give_up_on_leader() {
 std::shared_ptr<CommHandle> Session::admission() {
   Lock lock(mutex_);
   std::shared_ptr<CommHandle> world = admission(lock);
+  if (latest_era_) endpoint_->set_attendant([this] { return attend(); });
   has_joined_ = true;
+  call_attendant();
   return world;
 }
 
@@ -253,7 +259,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   pending.report = {pending.status->identity, pending.part_of.value_or(call.collective), 0,
                     call.root};
   if (ProcessMutex::interrupted()) return;
-  const bool is_programs = !serves_newcomers();
+  const bool is_programs = !serves_newcomers() && !pending.is_on_side();
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
   reader_.wait_until(lock, std::nullopt, [&] { return !standing_.leaving || !is_programs; });
@@ -261,11 +267,13 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
     if (!standing_.ended) halt();
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
-  calls_.send_held_ends();
-  late_failures_.note_call();
-  const bool splits = call.collective == Collective::split;
-  names_.on_call(*pending.status, splits || !call.subgroup.empty());
-  if (goes_on_by(pending)) names_.give_up_dropped();
+  if (!pending.is_on_side()) {  // Those say nothing of what the program does.
+    calls_.send_held_ends();
+    late_failures_.note_call();
+    const bool splits = call.collective == Collective::split;
+    names_.on_call(*pending.status, splits || !call.subgroup.empty());
+    if (goes_on_by(pending)) names_.give_up_dropped();
+  }
   buffers_.hold(pending, call);
   set_open(pending, pending.style != CallStyle::blocking);
   pass_to_replay(lock, pending, call);
@@ -300,7 +308,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
       pending.status->next > pending.report.sequence + 1 || pending.report.place;
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
-  if (pending.outcome && !pending.is_told)
+  if (pending.outcome && !pending.is_told && !pending.is_on_side())
     late_failures_.note_told(pending, numbering_.needs_restore());
   pending.is_told = pending.outcome != nullptr;
   RankMail::note_if_told(pending);
@@ -540,6 +548,7 @@ bool Session::begin_restore(const CommIdentity& communicator, bool holds_checkpo
   // The state may be the output of a request, which gives way once the node has let go of it.
   reader_.wait_until(lock, kWaitForTheNode,
                      [&] { return !buffers_.awaits_outcome_of_ended_era(); });
+  finish_mending(lock, /*may_begin=*/true);
   return numbering_.begin_restore(latest_era_->number, holds_checkpoint);
 }
 

@@ -31,7 +31,9 @@ class Session : public std::enable_shared_from_this<Session> {
   Session& operator=(const Session&) = delete;
   ~Session() {
     leave();
+    endpoint_->set_attendant({});
     replay_.drop_steps();
+    checkpoints_->drop_mending();
   }
 
   // Whether this is a forked child's copy, or exit() has interrupted this thread in here. It is
@@ -138,6 +140,18 @@ class Session : public std::enable_shared_from_this<Session> {
   // Whether this thread's next call on it would be an inner call of another communicator's batch.
   bool is_inside_other_batch(const CommStatus& status);
 
+  // While one lasts, only the program's threads use the checkpoints. See session_mending.cpp.
+  class ProgramsTurn {
+   public:
+    explicit ProgramsTurn(Session& session);
+    ProgramsTurn(const ProgramsTurn&) = delete;
+    ~ProgramsTurn();
+
+   private:
+    Session& session_;
+    bool is_taken_ = false;
+  };
+
   // These are in session_replay.cpp. The first two are ReplayLayer::spoil(). If the world is held,
   // both ask to go back, and the second waits for that.
   void spoil_record(std::string_view cause);
@@ -187,6 +201,14 @@ class Session : public std::enable_shared_from_this<Session> {
   void wait_for_message(Lock& lock, PendingMessage& message, std::optional<Duration> timeout);
   void drop_message(PendingCall& pending, bool is_destroyed) noexcept;
 
+  bool is_mending_due() const;
+  bool has_mending_work(bool may_begin) const;
+  void advance_mending(Lock& lock) noexcept;
+  void finish_mending(Lock& lock, bool may_begin);
+  bool needs_attendant() const;
+  void call_attendant();
+  bool attend() noexcept;
+
   void on_takeover(engine::TakeoverNews&& news);
   void end_hold();
   void skip_to_open_call();
@@ -200,7 +222,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void pass_to_replay(Lock& lock, PendingCall& pending, engine::CollectiveArgs& call);
   void note_for_replay(engine::Finished& finished);
   bool has_replay_work(bool may_begin) const;
-  std::unique_ptr<CommHandle> side_handle();
+  std::unique_ptr<CommHandle> side_handle(const engine::NewEra& places);
   void advance_replay(Lock& lock) noexcept;
   void wait_and_replay(Lock& lock, std::optional<Duration> timeout,
                        const std::function<bool()>& done);
@@ -210,6 +232,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<Endpoint> endpoint_;
   ReplayLayer& replay_ = checkpoints_->replay_layer();
   Hold hold_;
+  Mending mending_;
   Sequence last_message_ = 0;  // It came after every save with a lower number than this.
   RequestWaits request_waits_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();

@@ -20,6 +20,7 @@ void Session::on_takeover(engine::TakeoverNews&& news) {
   latest_era_ = std::make_shared<engine::NewEra>(news.places);
   hold_.news = std::make_shared<engine::TakeoverNews>(std::move(news));
   hold_.next = Hold::Next::steps;
+  mending_.is_due = false;
   mail_->note_takeover(*hold_.news);
   hold_.is_newcomer = hold_.is_newcomer || !admitted_;
   replay_.on_takeover(/*is_newcomer=*/!admitted_);
@@ -96,7 +97,7 @@ void Session::pass_to_replay(Lock& lock, PendingCall& pending, engine::Collectiv
   if (pending.status->identity->id == engine::CommunicatorId::side) {
     call.replay = pending.status->replay;
     call.frees_world = pending.frees_world;
-    pending.is_outside_batches = true;
+    pending.is_outside_batches = pending.outlives_exit = true;
     return;
   }
   if (standing_.halted || standing_.ended) return;  // Its buffers may be gone.
@@ -136,22 +137,22 @@ void Session::change_record(const std::function<void()>& change) {
 }
 
 bool Session::has_replay_work(bool may_begin) const {
-  if (hold_.is_advancing || standing_.halted) return false;
+  if (hold_.is_advancing || standing_.halted || mending_.step != nullptr) return false;
   if (hold_.step != nullptr) return hold_.step->outcome != nullptr;
   if (!may_begin || !hold_.news || hold_.has_asked_to_go_back) return false;
   return hold_.next == Hold::Next::steps ||
          (hold_.next == Hold::Next::caught_up && !replay_.is_behind());
 }
 
-std::unique_ptr<CommHandle> Session::side_handle() {
+std::unique_ptr<CommHandle> Session::side_handle(const engine::NewEra& places) {
   CommIdentity identity = *world_->identity;
   identity.id = engine::CommunicatorId::side;
   auto status = std::make_shared<CommStatus>(
       CommStatus{.identity = std::make_shared<CommIdentity>(std::move(identity)),
                  .members = world_->members,
-                 .next = engine::first_side_number_of(hold_.news->replay),
-                 .era = hold_.news->places.number,
-                 .replay = hold_.news->replay});
+                 .next = engine::first_side_number_of(places.replay),
+                 .era = places.number,
+                 .replay = places.replay});
   // It does not own this session, which owns it.
   return std::make_unique<CommHandle>(std::shared_ptr<Session>(std::shared_ptr<Session>(), this),
                                       std::move(status));
@@ -162,7 +163,7 @@ void Session::advance_replay(Lock& lock) noexcept {
   const bool goes_on = std::exchange(hold_.step, nullptr) != nullptr;
   const std::shared_ptr<const engine::TakeoverNews> news = hold_.news;
   std::unique_ptr<CommHandle> side;
-  if (!goes_on && hold_.next == Hold::Next::steps) side = side_handle();
+  if (!goes_on && hold_.next == Hold::Next::steps) side = side_handle(news->places);
   if (!goes_on) hold_.next = side ? Hold::Next::caught_up : Hold::Next::nothing;
   if (!goes_on && !side && !hold_.is_newcomer && (open_requests_ > 0 || world_->batch)) {
     hold_.is_ahead = true;
@@ -176,6 +177,7 @@ void Session::advance_replay(Lock& lock) noexcept {
   lock.lock();
   hold_.is_advancing = false;
   hold_.step = step;
+  call_attendant();
 }
 
 // The step of a replay that is over has its outcome at once. It is waited for even if `done`, since
@@ -278,7 +280,9 @@ bool Session::take_over(Sequence base, engine::Moment moment,
                         const std::function<void()>& write_state) {
   std::shared_ptr<const engine::TakeoverNews> news;
   {
-    const Lock lock(mutex_);
+    Lock lock(mutex_);
+    tell_operator(engine::RestoreNames{});
+    reader_.catch_up(lock);
     news = hold_.news;
     if (!news) return false;
     numbering_.begin_restore(news->places.number, /*holds_checkpoint=*/false);

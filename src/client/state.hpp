@@ -172,7 +172,7 @@ struct PendingCall {
   CallStyle style = CallStyle::blocking;
   // From start() until the program is given an outcome, which may be long after there is one.
   bool holds_buffers = false;
-  bool outlives_exit = false;                // It is the library's own, and has no buffers.
+  bool outlives_exit = false;                // It and its buffers are the library's own.
   std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
   CombineFunction combine;
   // Of a step of a save or a restore. The two pointers are into the session's CheckpointLayer.
@@ -217,6 +217,7 @@ struct PendingCall {
                            : std::as_writable_bytes(std::span(choices).subspan(1));
   }
 
+  bool is_on_side() const { return status->identity->id == engine::CommunicatorId::side; }
   bool may_be_request() const {
     return style != CallStyle::blocking || notes_success_in != nullptr;
   }

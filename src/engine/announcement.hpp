@@ -14,7 +14,8 @@ struct AnnouncedCall {
 
   auto fields() {
     return std::tie(call.sequence, call.place, call.collective, call.element, call.op, call.root,
-                    call.count, call.counts, call.recorded, call.deliveries, earlier_plans);
+                    call.count, call.counts, call.recorded, call.deliveries, call.entrusts,
+                    earlier_plans);
   }
 };
 

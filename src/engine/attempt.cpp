@@ -43,8 +43,8 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
     announcement_ = std::make_unique<Announcement>(
         waves_, AnnouncedCall{*calls.front().issue, fence ? fence->earlier_plans.common : 0});
   }
-  awaits_holders_ =
-      context.unheld_homes > 0 && calls.front().issue->collective != Collective::leave;
+  awaits_holders_ = context.unheld_homes > 0 && view.id != CommunicatorId::side &&
+                    calls.front().issue->collective != Collective::leave;
   if (!commit_.calls_differ() && !awaits_holders_) {
     digests_.begin(waves_, calls);
     open(calls);

@@ -223,11 +223,11 @@ void CommState::succeed() {
   has_begun_again_ = false;
   if (outcome.error == Error::none) {
     ++successes_;
-    ++context_.successes;
+    // The side's other steps show no progress of the programs'.
+    if (id() != CommunicatorId::side || first_call().issue->frees_world) ++context_.successes;
     if (first_call().issue->ends_job) keeper_.on_end_of_job();
     if (first_call().issue->frees_world) keeper_.free_world();
-    if (first_call().issue->restores_names)
-      keeper_.restore_names(keeper_.job_register().history().applied.restore);
+    if (first_call().issue->sends_heard_images) context_.heard.drop_entrusted();
     if (first_call().issue->settles_names()) keeper_.on_checkpoint(*first_call().issue);
     if (first_call().issue->confirms_checkpoint) {
       note_checkpoint(context_, map());
@@ -328,7 +328,7 @@ void CommState::finish(Caller& caller, Finished&& outcome) {
   caller.pass_due_change_on();
   if (!caller.queue.empty())
     caller.queue.front().expired_in_queue = caller.queue.front().deadline <= context_.now;
-  if (collective != Collective::leave && error != Error::none)
+  if (collective != Collective::leave && error != Error::none && id() != CommunicatorId::side)
     context_.called_under = context_.epoch;
   if (collective != Collective::leave) context_.host.notify(caller.slot, std::move(outcome));
   if (error == Error::mismatch && std::exchange(caller.owes_reason, false)) {

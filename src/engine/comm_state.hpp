@@ -49,7 +49,6 @@ class CommState {
     virtual Register& job_register() = 0;
     // The last step of a save or a restore has succeeded, and the ranks are about to hear that.
     virtual void on_checkpoint(const CollectiveArgs& step) = 0;
-    virtual void restore_names(Sequence restore) = 0;  // Tells the ranks NamesRestored.
     virtual void activate(CommState& comm) = 0;
     // A pending subgroup has ended so.
     virtual void keep_failure(CommunicatorId id, const Failure& failure) = 0;

@@ -51,7 +51,7 @@ void CommTable::activate_all() {
 }
 
 void CommTable::issue(Slot slot, CollectiveArgs&& call) {
-  context_.called_under = context_.epoch;
+  if (call.communicator != CommunicatorId::side) context_.called_under = context_.epoch;
   if (call.outer_batch && is_taken_back(slot, call.outer_batch->inner)) {
     call.outer_batch->is_closed = true;
     call.refusal = closed_by_a_restore().reason;
@@ -65,7 +65,10 @@ void CommTable::issue(Slot slot, CollectiveArgs&& call) {
                                                .culprits = failure->culprits,
                                                .reason = failure->reason});
   }
-  if (call.declares_replay && context_.config.keeps_checkpoints) open_side();
+  if (call.declares_replay && context_.config.keeps_checkpoints) {
+    open_side();
+    is_declared_ = true;
+  }
   CommState* comm = find(call.is_redo ? CommunicatorId::world : call.communicator);
   if (!comm)
     return context_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
@@ -328,6 +331,7 @@ void CommTable::on_outcome(const CommState& comm, Collective collective, Error e
   if (has_ended_job_) return;  // All will leave, but some may have yet to hear why.
   // The others may never call on the world again, and would repeat this failure for ever.
   const auto is_member = [&](Slot leaver) { return comm.opened().contains(leaver); };
+  if (comm.id() == CommunicatorId::side) return;  // No program has made that call.
   if (error != Error::mismatch || std::ranges::none_of(leavers_, is_member)) return;
   has_early_leaver_ = needs_every_rank();
   if (!has_early_leaver_) ending_ = Ending::others_go_on;
@@ -397,7 +401,8 @@ std::vector<Status::Open> CommTable::status() const {
   std::vector<Status::Open> all;
   all.reserve(comms_.size());
   for (const auto& comm : comms_) {
-    if (comm->outer_batch() == nullptr) all.push_back(comm->status());
+    const bool is_unused = comm->id() == CommunicatorId::side && !is_declared_ && comm->idle();
+    if (comm->outer_batch() == nullptr && !is_unused) all.push_back(comm->status());
   }
   std::ranges::sort(all, {}, &Status::Open::id);
   // An inner call is shown as its communicator's next, which is all that a late rank's node knows.

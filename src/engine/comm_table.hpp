@@ -66,6 +66,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   }
   void withdraw(Slot slot);
   void end_redo(Slot slot, const Redone& redone);
+  void restore_names(Slot slot);
   void note_lead(Slot slot, const Lead& lead);
   void on_packet(fabric::Packet&& packet);
   Needs advance();
@@ -84,6 +85,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   const std::vector<std::pair<Epoch, Time>>& recent_maps() const { return recent_maps_; }
   const std::vector<Link>& cuts() const { return cuts_; }  // Of the last of those maps.
   const std::vector<NodeId>& dead() const { return dead_; }
+  const std::vector<NodeId>& listeners() const { return listening_.listeners(); }
   bool has_member(Slot slot, CommunicatorId id);
   std::vector<HangWatch::OpenCall> open_calls() const;
   bool has_call_from(Slot slot) const;
@@ -93,9 +95,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void freeze() override;
   base::Bytes report(const base::Bytes& below) override;
   base::Bytes merge(const base::Bytes& one, const base::Bytes& other) override;
-  std::optional<std::uint64_t> heard_since() const override {
-    return comms_.empty() && context_.heard.has_heard_any() ? context_.heard.since() : std::nullopt;
-  }
+  std::optional<std::uint64_t> heard_since() const override;
   bool needs_quicker_survey(const base::Bytes& merged) override;
   base::Bytes judge(const base::Bytes& merged, bool admits_anyone) override;
   void install(const membership::Decision& decision, const Map& map) override;
@@ -126,7 +126,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void free_world() override;
   Register& job_register() override { return register_; }
   void on_checkpoint(const CollectiveArgs& step) override;
-  void restore_names(Sequence restore) override;
+  void tell_names_restored(Slot slot, Sequence restore, const Families& settled);
   void tell_names_to_store();
   void keep_failure(CommunicatorId id, const Failure& failure) override;
 
@@ -208,6 +208,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   Time cool_down_ends_;
   bool just_finished_ = false;
   bool has_held_ranks_ = false;
+  bool is_declared_ = false;  // Some timestep of this era is replayable.
   bool has_early_leaver_ = false;
   bool has_ended_job_ = false;  // See invariant 5.
   bool asks_to_end_ = false;

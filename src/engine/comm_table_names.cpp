@@ -77,14 +77,20 @@ void CommTable::on_checkpoint(const CollectiveArgs& step) {
     activate(*comm);
     for (Slot slot = 0; slot < slots; ++slot) comm->give_up(slot);
   }
-  restore_names(step.moment.save);
-}
-
-void CommTable::restore_names(Sequence restore) {
   Families standing = register_.families();
   settle_names(standing);
-  for (Slot slot = 0; slot < context_.config.ranks_per_node; ++slot)
-    context_.host.notify(slot, NamesRestored{restore, splits_without(standing, world_rank(slot))});
+  for (Slot slot = 0; slot < slots; ++slot) tell_names_restored(slot, step.moment.save, standing);
+}
+
+void CommTable::restore_names(Slot slot) {
+  if (comms_.empty()) return;
+  Families standing = register_.families();
+  settle_names(standing);
+  tell_names_restored(slot, register_.history().applied.restore, standing);
+}
+
+void CommTable::tell_names_restored(Slot slot, Sequence restore, const Families& settled) {
+  context_.host.notify(slot, NamesRestored{restore, splits_without(settled, world_rank(slot))});
 }
 
 // A rank makes no call on what it has given up itself.

@@ -8,6 +8,7 @@
 #include "engine/comm_table.hpp"
 #include "engine/mail.hpp"
 #include "engine/takeover_news.hpp"
+#include "membership/takeover.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -109,6 +110,12 @@ base::Bytes CommTable::report(const base::Bytes& below) {
   return base::encode(recovery);
 }
 
+std::optional<std::uint64_t> CommTable::heard_since() const {
+  if (!comms_.empty()) return std::nullopt;
+  if (listening_.is_successor()) return membership::kIsSuccessor;
+  return context_.heard.has_heard_any() ? context_.heard.since() : std::nullopt;
+}
+
 base::Bytes CommTable::merge(const base::Bytes& one, const base::Bytes& other) {
   if (one.empty() || other.empty()) return one.empty() ? other : one;
   RecoveryReport recovery = RecoveryReport::decode(one, world_size());
@@ -161,7 +168,9 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   context_.lender.move_to(map);
   context_.mail->move_to(decision, map);
   context_.routes_to_keepers.clear();
-  if (verdicts.grid_is_shared) share_grid();
+  // A rank that leaves takes no part in a mending, and may restore beside the others' steps.
+  const bool mends = ends_era && !verdicts.replay.has_leaver && !has_ended_job(verdicts);
+  if (verdicts.grid_is_shared || mends) share_grid();
   if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
   recent_maps_.emplace_back(decision.epoch, context_.now);
   cuts_ = decision.cuts;
@@ -170,9 +179,13 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   invitations_.clear();
   note_judged(verdicts);
   listening_.install(decision, map, verdict_on(verdicts, CommunicatorId::world));
+  // An idle node does not hear of every save.
+  const std::optional<Entrusted>& entrusted = context_.heard.entrusted();
+  if (comms_.empty() && entrusted && entrusted->save != verdicts.replay.last_save)
+    context_.heard.drop_entrusted();
   if (map.holders().home_held_by(context_.config.node)) {
     const bool is_newcomer = comms_.empty();
-    if (ends_era || is_newcomer) tell_ranks_of_era(context_, era, map);
+    if (ends_era || is_newcomer) tell_ranks_of_era(context_, era, map, mends);
     is_newcomer ? admit(decision, map, verdicts, holds) : settle(verdicts);
     if (!is_newcomer && holds) hold_world(decision, map, verdicts);
     if (!is_newcomer && !needs_states) move_to(map, newcomers, verdicts);
@@ -183,6 +196,7 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   register_.move_to(map, tree_of_all_nodes(map), verdicts.families, verdicts.name_history,
                     holds ? std::optional(verdicts.replay.last_save) : std::nullopt);
   drop_ended();
+  if (mends) open_side();
   for (const auto& comm : comms_) {
     if (!register_.lists(comm->id())) comm->on_closed();
   }
@@ -331,6 +345,8 @@ void CommTable::evict(Error why) {
   context_.era = 0;
   recalls_.fail_all(why);
   listening_.evict();
+  context_.heard.drop_entrusted();
+  last_save_ = 0;
   for (const auto& comm : comms_) comm->evict(why);
   context_.mail->evict(why);
   for (Slot slot = 0; context_.holds_world && slot < context_.config.ranks_per_node; ++slot)

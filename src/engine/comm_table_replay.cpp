@@ -6,7 +6,7 @@
 
 namespace gridcast::engine {
 
-// Its ranks make no call on it before all have declared, and so before every node has it.
+// Its ranks make no call on it before a decision, which finds it on every node or opens it there.
 void CommTable::open_side() {
   const CommState* const world = find(CommunicatorId::world);
   if (world == nullptr || find(CommunicatorId::side) != nullptr) return;
@@ -44,13 +44,13 @@ bool CommTable::wants_to_go_back() const {
 
 ReplayProgress CommTable::report_replay() {
   ReplayProgress progress{.number = context_.replay,
-                          .is_declared = find(CommunicatorId::side) != nullptr,
+                          .is_declared = is_declared_ && find(CommunicatorId::side) != nullptr,
                           .has_leaver = !leavers_.empty()};
   if (wants_to_go_back())
     progress.wish_to_go_back = context_.wish_to_go_back.value_or("a rank has left");
-  if (!progress.is_declared) return progress;
-  progress.checkpoint_age = context_.checkpoint_clock.age(context_.now).value_or(Duration());
-  progress.last_save = std::max(last_save_, comms_.front()->prepared_save());
+  if (progress.is_declared)
+    progress.checkpoint_age = context_.checkpoint_clock.age(context_.now).value_or(Duration());
+  if (!comms_.empty()) progress.last_save = std::max(last_save_, comms_.front()->prepared_save());
   return progress;
 }
 
@@ -75,6 +75,7 @@ void CommTable::hold_world(const membership::Decision& decision, const Map& map,
                            const RecoveryReport& verdicts) {
   context_.replay = verdicts.replay.number + 1;
   open_side();
+  is_declared_ = true;
   context_.holds_world = true;
   context_.replay_log.on_held(context_.now);
   checkpoint_age_ = verdicts.replay.checkpoint_age;
@@ -120,6 +121,7 @@ void CommTable::forget_replays() {
   ahead_.clear();
   context_.deadlines_begin = {};
   if (context_.hangs) context_.hangs->resume();
+  is_declared_ = false;
   context_.replay = 0;
   context_.digest_keepers.clear();
   context_.wish_to_go_back.reset();

@@ -111,6 +111,22 @@ struct RankTrade {
   auto fields() { return std::tie(from, to, count); }
 };
 
+// All that a mover holds of the checkpoint, which it gives to an idle node (deliveries.hpp).
+struct Entrusted {
+  NodeId successor{};
+  Sequence save = 0;  // As in a Moment.
+  Messages images;    // The ranks that they are of, ascending, and their sizes.
+
+  std::vector<PeerCount> in_slot(Slot slot, Slot slots) const {
+    std::vector<PeerCount> own;
+    for (const auto& [rank, size] : images) {
+      if (rank % slots == slot) own.push_back({rank, size});
+    }
+    return own;
+  }
+  auto fields() { return std::tie(successor, save, images); }
+};
+
 // Where a rank is among its saves and restores. Each is known by the number of its last step on the
 // world, plus 1, so that 0 stands for none. See register.hpp.
 struct Moment {
@@ -191,8 +207,8 @@ struct CollectiveArgs {
   bool is_redo = false;
   ReplayNumber replay = 0;  // Of a side call.
   bool frees_world = false;
-  bool restores_names = false;        // A newcomer's side call, whose success brings NamesRestored.
   std::vector<RankTrade> deliveries;  // See deliveries.hpp.
+  std::optional<Entrusted> entrusts;  // By those.
   bool sends_heard_images = false;    // An exchange's input is what those brought to this node.
   MailCount mail;                     // Of a save's first step.
   // An `offer` or a `matched`, which the node sends. The call is then on kBodies, its `sequence` is
@@ -210,7 +226,7 @@ struct CollectiveArgs {
                     confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
                     was_overlooked, due_change, is_request, outer_batch, ends_job, stored_names,
                     declares_replay, recorded, is_recall, is_redo, replay, frees_world, deliveries,
-                    sends_heard_images, mail, body, shares_result, clears_gaps, restores_names);
+                    sends_heard_images, mail, body, shares_result, clears_gaps, entrusts);
   }
   bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
@@ -310,6 +326,11 @@ struct Redone {
   auto fields() { return std::tie(era, replay); }
 };
 
+// A newcomer restores alone. It is answered by NamesRestored.
+struct RestoreNames {
+  auto fields() { return std::tie(); }
+};
+
 // The rank has, or no longer has, a lead over a newcomer. See replay.hpp.
 struct Lead {
   bool is_ahead = false;
@@ -357,8 +378,8 @@ struct LoadedFiles {
 
 using Command =
     std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met, OfferToLeave,
-                 RequestWait, MessageWaits, DigestKeepers, GoBack, Withdraw, Redone, Lead, Post,
-                 ReplayOutlook, TimestepBegun, LoadedFiles>;
+                 RequestWait, MessageWaits, DigestKeepers, GoBack, Withdraw, Redone, RestoreNames,
+                 Lead, Post, ReplayOutlook, TimestepBegun, LoadedFiles>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
@@ -388,11 +409,14 @@ struct NewEra {
   std::vector<NodeId> dead;                     // These two are of the era's first map.
   std::vector<Link> cuts;
   bool has_every_rank = false;
+  bool mends = false;                  // The ranks that have a holder are to remake lost copies.
+  std::optional<Entrusted> entrusted;  // To this node, while it was idle.
   ReplayNumber replay = 0;  // A rank notes here which takeover of the era it has these from.
 
   std::pair<Era, ReplayNumber> version() const { return {number, replay}; }
   auto fields() {
-    return std::tie(number, moves, machines, ports, planned_machines, dead, cuts, has_every_rank);
+    return std::tie(number, moves, machines, ports, planned_machines, dead, cuts, has_every_rank,
+                    mends, entrusted);
   }
 };
 
@@ -471,11 +495,13 @@ struct Closing {
   auto fields() { return std::tie(communicator); }
 };
 
+using AncestorsByPath = std::map<std::string, std::vector<CommunicatorId>>;
+
 // It comes just before the success of a restore, and after the Closing of all that this closes. The
 // rank has its part of every other split again. A newcomer that restores alone gets it too.
 struct NamesRestored {
-  Sequence restore = 0;                            // As in a Moment.
-  std::map<std::string, CommunicatorId> left_out;  // The paths and parents of those that gave none.
+  Sequence restore = 0;      // As in a Moment.
+  AncestorsByPath left_out;  // Of the splits that gave none.
   auto fields() { return std::tie(restore, left_out); }
 };
 
@@ -514,6 +540,7 @@ struct NodeCounters {
   std::vector<std::pair<NodeId, NodeId>> cuts;
   std::vector<NodeId> dead;
   Holders::Moves moves;
+  std::vector<NodeId> listeners;
   Duration port_time_lost{};
   std::vector<std::string> bulletins;
   std::uint64_t room_of_listeners = UINT64_MAX;  // The least that any has told this node.
@@ -528,7 +555,7 @@ struct NodeCounters {
   auto fields() {
     return std::tie(links, emulated, relayed_bytes, resent_bytes, plain_bytes, sent_bytes, reruns,
                     maps, cuts, dead, moves, port_time_lost, bulletins, wish, working_links, late,
-                    pauses, stalls, room_of_listeners, why_not_replayed);
+                    pauses, stalls, room_of_listeners, listeners, why_not_replayed);
   }
 };
 
@@ -577,5 +604,10 @@ struct NewLife {
 using Notice = std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left,
                             LeaderIsSilent, NewEra, GridDamage, NamesRestored, NamesToStore,
                             TakeoverNews, HoldEnded, Delivered, NewLife, RingsHaveNews>;
+
+inline bool tells_of_a_loss(const Notice& notice) {
+  const auto* const era = std::get_if<NewEra>(&notice);
+  return era != nullptr ? era->mends : std::holds_alternative<TakeoverNews>(notice);
+}
 
 }  // namespace gridcast::engine

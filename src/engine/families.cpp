@@ -138,19 +138,19 @@ bool has_name(const Families& families, const SplitRecord& split_record, Communi
          !std::ranges::binary_search(family->second.superseded.expand(), rank);
 }
 
-std::map<std::string, CommunicatorId> splits_without(const Families& families, Rank rank) {
+AncestorsByPath splits_without(const Families& families, Rank rank) {
   const auto has_rank = [&](const RankList& list) {
     return std::ranges::count(list.expand(), rank) > 0;
   };
-  std::map<std::string, CommunicatorId> parents;
+  AncestorsByPath splits;
   for (const auto& [id, family] : families) {
     const SplitRecord& split_record = family.split_record;
     if (has_rank(split_record.divided) && !has_rank(family.superseded) &&
         std::ranges::none_of(split_record.rosters, has_rank)) {
-      parents[split_record.path] = split_record.parent();
+      splits[split_record.path] = split_record.ancestors;
     }
   }
-  return parents;
+  return splits;
 }
 
 // Each rank's team is compared with the one that it had from the latest split of that name.

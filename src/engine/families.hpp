@@ -90,8 +90,8 @@ void settle_names(Families& families);
 // Of those that are settled: whether a communicator of this split has its name for a world rank.
 bool has_name(const Families& families, const SplitRecord& split_record, CommunicatorId child,
               Rank rank);
-// Likewise: the paths and parents of the splits that have their name for it, but gave it no part.
-std::map<std::string, CommunicatorId> splits_without(const Families& families, Rank rank);
+// Likewise: the splits that have their name for it, but gave it no part.
+AncestorsByPath splits_without(const Families& families, Rank rank);
 
 // What a new split does to its name.
 struct NameChange {

@@ -70,10 +70,12 @@ void HeardResults::keep(CallPosition position, std::shared_ptr<HeardResult> resu
   drop_before(sequence + 1);
 }
 
-void HeardResults::keep_images(Sequence sequence, std::shared_ptr<HeardResult> images) {
+void HeardResults::keep_images(Sequence sequence, std::shared_ptr<HeardResult> images,
+                               std::optional<Entrusted> entrusted) {
   if (images_) host_.free_aside(std::exchange(images_, {}));
   if (images && images->size() > 0) images_ = std::move(images);
   call_of_images_ = sequence;
+  entrusted_ = images_ ? std::move(entrusted) : std::nullopt;
 }
 
 std::shared_ptr<HeardResult> HeardResults::images() const {
@@ -90,7 +92,7 @@ void HeardResults::free_before(CallPosition position) {
 }
 
 void HeardResults::drop_before(Sequence base) {
-  if (call_of_images_ < base) keep_images(0, nullptr);
+  if (call_of_images_ < base && !entrusted_) keep_images(0, nullptr);
   free_before({base, 0});
   since_ = std::max(since_, base);
 }
@@ -99,7 +101,7 @@ void HeardResults::give_memory_back() {
   if (!kept_.empty()) since_ = std::max(since_, kept_.rbegin()->first.first + 1);
   kept_.clear();
   bytes_ = 0;
-  images_.reset();
+  if (!entrusted_) images_.reset();
 }
 
 void HeardResults::forget() {

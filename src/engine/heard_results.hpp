@@ -66,9 +66,15 @@ class HeardResults {
   // The call has committed. A call with no shared result needs neither this nor open().
   void keep(CallPosition position, std::shared_ptr<HeardResult> result);
   // In place of that, for what deliveries have brought (deliveries.hpp). It stays in memory.
-  void keep_images(Sequence sequence, std::shared_ptr<HeardResult> images);
+  void keep_images(Sequence sequence, std::shared_ptr<HeardResult> images,
+                   std::optional<Entrusted> entrusted = {});
+  // Those count as copies, so they outlast the record, until a rank has them or they are outdated.
+  const std::optional<Entrusted>& entrusted() const { return entrusted_; }
+  void drop_entrusted() {
+    if (entrusted_) keep_images(0, nullptr);
+  }
   std::optional<Sequence> call_of_images() const {
-    return images_ ? std::optional(call_of_images_) : std::nullopt;
+    return images_ && !entrusted_ ? std::optional(call_of_images_) : std::nullopt;
   }
   std::shared_ptr<HeardResult> images() const;
   // A checkpoint has been confirmed, whose begin_timestep() was the call `base`.
@@ -100,6 +106,7 @@ class HeardResults {
   std::map<CallPosition, std::shared_ptr<HeardResult>> kept_;
   std::shared_ptr<HeardResult> images_;
   Sequence call_of_images_ = 0;
+  std::optional<Entrusted> entrusted_;
   Sequence since_ = kNothing;
   std::size_t bytes_ = 0;
   bool has_heard_any_ = false;  // Since it last forgot.

@@ -175,6 +175,9 @@ void Listening::begin_call(AnnouncedCall announced) {
   CollectiveArgs& call = announced.call;
   if (begun_under_ && begun_under_->first != position_of(call)) begun_under_.reset();
   if (!begun_under_) open_.reset();
+  const std::optional<Entrusted>& entrusted = context_.heard.entrusted();
+  if (call.recorded && entrusted && entrusted->save <= call.recorded->base)
+    context_.heard.drop_entrusted();
   if (call.recorded) context_.heard.drop_before(call.recorded->base);
   // Images follow a save that is confirmed. Their home has no room for the old record beside them.
   if (!call.deliveries.empty()) context_.heard.free_before(position_of(call));
@@ -195,7 +198,8 @@ void Listening::keep_result() {
   if (open_->call.deliveries.empty()) {
     context_.heard.keep(position_of(open_->call), std::move(open_->result));
   } else {
-    context_.heard.keep_images(open_->call.sequence, std::move(open_->result));
+    context_.heard.keep_images(open_->call.sequence, std::move(open_->result),
+                               open_->call.entrusts);
   }
   drop_call();
 }
@@ -210,6 +214,12 @@ void Listening::drop_early_packets() {
   early_.clear();
   early_bytes_.give_back();
   last_announced_.reset();
+}
+
+bool Listening::is_successor() const {
+  const bool is_prepared = hearing_ && hearing_->prepared() && open_.value().call.entrusts;
+  return is_prepared ? open_->call.entrusts->successor == context_.config.node
+                     : context_.heard.entrusted().has_value();
 }
 
 std::optional<Sequence> Listening::report() const {

@@ -30,6 +30,8 @@ class Listening {
   ~Listening();
 
   bool listens() const { return listens_; }
+  const std::vector<NodeId>& listeners() const { return listeners_; }
+  bool is_successor() const;  // Of a mover, or it will be if the recovery commits the open call.
   void on_packet(fabric::Packet&& packet);
   // Returns whether more could be done at once. Not to be called during a recovery.
   bool advance() { return hearing_ && advance_hearing(); }

@@ -17,8 +17,9 @@ void add_messages(std::vector<Part>& parts, const RankMap& rank_map, const Local
   Address address = sent ? call.input : call.output;
   const auto add = [&](Rank peer, std::size_t count) {
     work.step();
-    const std::optional<NodeId> node =
-        call.deliveries.empty() ? rank_map.node_of(peer) : destination(local.rank, peer, rank_map);
+    const std::optional<NodeId> node = call.deliveries.empty()
+                                           ? rank_map.node_of(peer)
+                                           : destination(local.rank, peer, call, rank_map);
     if (count > 0 && node && rank_map.map.live(*node)) {
       parts.push_back({*node, sent ? local.rank : peer, sent ? peer : local.rank, parts.size(),
                        local.slot, address, count});

@@ -334,13 +334,17 @@ void Node::Parts::obey(Slot slot, Command&& command) {
   if (auto* wish = std::get_if<GoBack>(&command)) return comms_.go_back(std::move(*wish));
   if (std::holds_alternative<Withdraw>(command)) return comms_.withdraw(slot);
   if (const auto* redone = std::get_if<Redone>(&command)) return comms_.end_redo(slot, *redone);
+  if (std::holds_alternative<RestoreNames>(command)) {
+    mail_.on_restore(slot);
+    return comms_.restore_names(slot);
+  }
   if (const auto* lead = std::get_if<Lead>(&command)) return comms_.note_lead(slot, *lead);
   on_ask(slot, std::get<NodeRequest>(command));
 }
 
 void Node::Parts::issue(Slot slot, CollectiveArgs&& call) {
   if (call.body) return mail_.open_body(slot, std::move(call));
-  if (call.goes_back_to != 0 || call.restores_names) mail_.on_restore(slot);
+  if (call.goes_back_to != 0) mail_.on_restore(slot);
   if (call.mail.has_later_one && call.refusal.empty())
     call.refusal = "a message that was sent after this save has been received before it";
   comms_.issue(slot, std::move(call));
@@ -495,6 +499,7 @@ NodeCounters Node::Parts::counted() const {
                        .cuts = comms_.cuts(),
                        .dead = comms_.dead(),
                        .moves = context_.ranks.holders().moves(),
+                       .listeners = comms_.listeners(),
                        .port_time_lost = router_.port_time_lost(),
                        .bulletins = agreement_.bulletins(),
                        .wish = wish(),

@@ -26,7 +26,8 @@ std::string why_calls_wait(const NodeContext& context, const Map& map) {
 
 namespace {
 
-NewEra places_on(const Map& map, const NodeConfig& config, Era era) {
+NewEra places_on(const Map& map, const NodeContext& context, Era era) {
+  const NodeConfig& config = context.config;
   NewEra news{
       .number = era, .moves = map.holders().moves(), .dead = map.dead_nodes(), .cuts = map.cuts()};
   const Placement& machines = config.machines.is_known() ? config.machines : config.placement;
@@ -37,6 +38,7 @@ NewEra places_on(const Map& map, const NodeConfig& config, Era era) {
   }
   news.ports = static_cast<std::uint8_t>(ports_of(config.forwarding));
   news.has_every_rank = awaited_homes(config, map).empty();
+  news.entrusted = context.heard.entrusted();
   return news;
 }
 
@@ -57,8 +59,11 @@ void tell_how_far_behind(const NodeContext& context, const Map& map, std::uint32
 
 }  // namespace
 
-void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map) {
-  if (context.config.keeps_checkpoints) tell_ranks(context, places_on(map, context.config, era));
+void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map, bool mends) {
+  if (!context.config.keeps_checkpoints) return;
+  NewEra news = places_on(map, context, era);
+  news.mends = mends;
+  tell_ranks(context, news);
 }
 
 void tell_ranks_of_replay(const NodeContext& context, const Opened& world,
@@ -77,7 +82,7 @@ void tell_ranks_of_replay(const NodeContext& context, const Opened& world,
                           .since = context.heard.since(),
                           .images_from = is_home ? context.heard.call_of_images() : std::nullopt,
                           .taken_over = RankList(taken_over),
-                          .places = places_on(map, context.config, context.era)});
+                          .places = places_on(map, context, context.era)});
 }
 
 void tell_why_not_replayed(NodeContext& context, const Map& map, std::string_view why) {

@@ -19,7 +19,7 @@ std::vector<NodeId> awaited_homes(const NodeConfig& config, const Map& map);
 std::string why_calls_wait(const NodeContext& context, const Map& map);
 
 // `map` is the era's first. See era.hpp.
-void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map);
+void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map, bool mends);
 // See replay.hpp.
 void tell_ranks_of_replay(const NodeContext& context, const Opened& world,
                           const membership::Decision& decision, const Map& map);

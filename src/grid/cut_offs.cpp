@@ -328,15 +328,15 @@ std::vector<std::uint64_t> CutOffs::fate(NodeId node) const {
   return fate;
 }
 
-int CutOffs::that_may_take_all(std::span<const NodeId> nodes) const {
+int CutOffs::that_take_all(std::span<const NodeId> nodes, Aftermath at_least) const {
   int count = 0;
   for (std::size_t at = 0; at < placements_.size(); ++at) {
     const auto goes_with_first = [&](NodeId node) {
-      return without_both(at, nodes.front(), node) >= Aftermath::may_go_on;
+      return without_both(at, nodes.front(), node) >= at_least;
     };
     if (std::ranges::all_of(nodes, goes_with_first)) ++count;
   }
-  return count + that_take(nodes, Aftermath::may_go_on);
+  return count + that_take(nodes, at_least);
 }
 
 }  // namespace gridcast

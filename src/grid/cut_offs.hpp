@@ -50,8 +50,8 @@ class CutOffs {
   int that_take(NodeId one, NodeId other, Aftermath at_least) const {
     return that_take(std::array{one, other}, at_least);
   }
-  // Likewise for all these nodes and `may_go_on`, but with the losses that cut nobody off.
-  int that_may_take_all(std::span<const NodeId> nodes) const;
+  // Likewise for all these nodes, but with the losses that cut nobody off.
+  int that_take_all(std::span<const NodeId> nodes, Aftermath at_least) const;
   // Equal for nodes that all the losses which cut some off treat alike.
   std::vector<std::uint64_t> fate(NodeId node) const;
 

@@ -4,9 +4,9 @@
 
 #include <span>
 
-#include "grid/partners.hpp"
 #include "grid/placement.hpp"
 #include "grid/rank_table.hpp"
+#include "grid/second_partners.hpp"
 
 namespace gridcast {
 
@@ -36,28 +36,47 @@ bool can_do_without(const Map& map, NodeId node);
 // each other's ranks. It waits while any home is idle, or the ranks might only move there.
 bool may_go_home(const Map& map, NodeId node);
 
-// Ascending. `petitions` and `partners` are by rank, and a node's wish is that of its first. Those
-// that retire come first. The rest wait for a later save if they would
-//
-// - find no spare, or their home taken,
-// - part the map, or make the movers over a quarter of it, or
-// - take both copies of an image away.
-std::vector<NodeId> choose_movers(Map map, const RankTable& ranks,
-                                  std::span<const Petition> petitions,
-                                  std::span<const Rank> partners);
-
 struct ThirdCopy {
   Rank of = 0;
-  Rank from = 0;  // Of the image's two holders, one that stays.
+  Rank from = 0;  // One of the image's holders that stays.
   Rank to = 0;
 };
 
-// One for each image that a mover holds, or that one loss could take once the movers have gone, as
-// when they open a torus. Its stand-in is the nearest node that stays and that no loss takes with
-// the sender, or else shares least. Ascending by ThirdCopy::of.
-std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const FailureDomains& domains,
-                                        std::span<const Rank> partners,
-                                        std::span<const NodeId> movers);
+inline constexpr std::size_t kMostStandIns = 3;  // Of one image.
+
+struct Move {
+  std::vector<NodeId> movers;  // Ascending.
+  // One for each image that a mover holds, or that one loss could take once the movers have gone,
+  // as when they open a torus. Its stand-in is the nearest node that stays and that no loss takes
+  // with the image's other holders, or else shares least. If one node moves, it may have several.
+  std::vector<ThirdCopy> copies;
+  // Only if those are not enough: the idle node that gets all that the one mover holds, and then
+  // its ranks. The mover is a further stand-in for any other image that needs it.
+  std::optional<NodeId> successor;
+};
+
+// Nothing unless every image stays on two nodes, which no more losses take than took its holders
+// before. Only `listeners` can be successors.
+std::optional<Move> make_safe(const RankTable& ranks, const FailureDomains& domains,
+                              const Keepers& keepers, std::vector<NodeId> movers,
+                              std::span<const NodeId> listeners);
+
+// `petitions` are by rank, and a node's wish is that of its first. Those that retire come first.
+// The rest wait for a later save if they would
+//
+// - find no spare, or their home taken,
+// - part the map, or make the movers over a quarter of it,
+// - take both copies of an image away, or
+// - leave any image less safe than it was.
+Move choose_move(const Map& map, const RankTable& ranks, const FailureDomains& domains,
+                 std::vector<Petition> petitions, const Keepers& keepers,
+                 std::span<const NodeId> listeners);
+
+// While some ranks have no holder, an image that only one rank has left goes to a stand-in, chosen
+// likewise. `lone` has those images with their holders.
+std::vector<ThirdCopy> choose_stand_ins_for_lone(const RankTable& ranks, const Overlap& overlap,
+                                                 std::span<const NodeId> dead,
+                                                 std::vector<ThirdCopy> lone);
 
 // In a restore, a newcomer's port is busy with its own images. So the copies that it should keep go
 // to stand-ins instead, chosen likewise, but each for one node, and none that `is_busy`. `lacking`

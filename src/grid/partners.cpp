@@ -344,8 +344,9 @@ int Overlap::between(NodeId one, NodeId other, bool with_places) const {
   return overlap;
 }
 
-std::pair<int, int> Overlap::losses_of(std::span<const NodeId> nodes) const {
-  return {cut_offs_.that_may_take_all(nodes), cut_offs_by_racks_.that_may_take_all(nodes)};
+std::pair<int, int> Overlap::losses_of(std::span<const NodeId> nodes, Aftermath at_least) const {
+  return {cut_offs_.that_take_all(nodes, at_least),
+          cut_offs_by_racks_.that_take_all(nodes, at_least)};
 }
 
 std::vector<Rank> choose_partners(const RankTable& ranks, const Overlap& overlap,

@@ -60,7 +60,8 @@ class Overlap {
   int of_regions(NodeId one, NodeId other) const { return between(one, other, false); }
   int without_wishes(NodeId one, NodeId other) const { return (*this)(one, other) >> kWishes; }
   // How many losses take all these nodes, of those that the job may outlive. Racks' come second.
-  std::pair<int, int> losses_of(std::span<const NodeId> nodes) const;
+  std::pair<int, int> losses_of(std::span<const NodeId> nodes,
+                                Aftermath at_least = Aftermath::may_go_on) const;
 
  private:
   Overlap(const FailureDomains& domains, const Map& map, bool with_halves);

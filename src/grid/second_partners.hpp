@@ -27,6 +27,14 @@ struct SecondPartner {
   bool operator==(const SecondPartner&) const = default;
 };
 
+struct Keepers {
+  std::vector<Rank> partners;  // By rank. See partners.hpp.
+  std::vector<SecondPartner> seconds;
+
+  auto fields() { return std::tie(partners, seconds); }
+  bool operator==(const Keepers&) const = default;
+};
+
 // One for each rank that a loss could take with its partner, if the job may outlive that loss and
 // any other rank would. Of the safest it is the nearest that has the fewest copies. Most jobs have
 // none. A damaged mesh can fall into more pieces, so a rank gets as many as it takes, though not

@@ -264,8 +264,10 @@ void Agreement::try_to_propose() {
   } else {
     decision = next_map(map_, epoch(), findings);
     // A node leaves just after a save, so its ranks need no record, and may go home.
-    give_out_ranks(decision, map_, placement_, last_ ? Holders::Moves() : seats_,
-                   findings.leaving.empty() ? findings.heard_since : HeardSince());
+    HeardSince since = findings.heard_since;
+    if (!findings.leaving.empty())
+      std::erase_if(since, [](const auto& it) { return it.second != kIsSuccessor; });
+    give_out_ranks(decision, map_, placement_, last_ ? Holders::Moves() : seats_, since);
     decision.origin = wave_->ballot;
     decision.keeps_needed_nodes =
         (last_ && last_->keeps_needed_nodes) ||

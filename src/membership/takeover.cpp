@@ -166,6 +166,12 @@ void give_out_ranks(Decision& decision, const Map& last, const Placement& placem
   };
   settle_as_given(seats);
   for (const auto& [home, spare] : seats) free.insert(home);
+  for (const auto& [node, since] : heard_since) {
+    if (since != kIsSuccessor || orphans.empty() || !free.contains(node) || !is_live(node))
+      continue;
+    const auto cost = [&, to = node](NodeId home) { return cost_of_moving(home, to); };
+    settle_as_given({{std::ranges::min(orphans, {}, cost), node}});
+  }
   keep_best_listeners(free, orphans.size(), heard_since, next);
   settle(offer([&](NodeId home, NodeId node) { return node == home && is_live(node); }));
   const std::size_t idle = live_ones(free, next).size();

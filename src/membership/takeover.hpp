@@ -21,6 +21,9 @@
 
 namespace gridcast::membership {
 
+// In place of a call's number: the node keeps images that a mover has entrusted to it.
+inline constexpr std::uint64_t kIsSuccessor = UINT64_MAX;
+
 // Fills in the `moves` and the `takers` of the decision that follows `last`. Ranks that have lost
 // their holder go to the first of these that is idle:
 //
@@ -32,6 +35,7 @@ namespace gridcast::membership {
 // In the last two, another row that is mostly idle comes last, so that it stays whole for the
 // second.
 //
+// A mover's successor (grid/movers.hpp) comes first, since only ranks bring images to a restore.
 // If enough idle nodes have listened for a replay, only those that have listened longest count.
 //
 // If the idle are too few, ranks go only home, unless that would break invariant 4. The job must

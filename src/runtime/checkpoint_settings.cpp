@@ -63,6 +63,7 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
                                       settings.record_bytes, settings.record_bytes_in_memory};
   const Mailbox launcher(settings.mailbox);
   const auto named = bootstrap::AttemptNote::read(launcher).value_or(bootstrap::AttemptNote());
+  const auto log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); };
   if (!settings.checkpoints_on_disk) {
     if (settings.keeps_checkpoints && named.run != 0) {
       throw std::invalid_argument(
@@ -77,6 +78,7 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
             .near_partners = settings.near_partners,
             .timing = timing,
             .saves_shared_results = settings.saves_shared_results,
+            .log_info = log_info,
             .launcher_knows_of_one = knows_of_one,
             .on_restored = on_restored};
   }
@@ -121,7 +123,7 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
           [folder = settings.mailbox] {
             return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);
           },
-      .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); },
+      .log_info = log_info,
       .log_warning = [log = config::Log(settings)](std::string_view line) { log.warning(line); },
       .launcher_knows_of_one = knows_of_one,
       .on_restored = on_restored,

@@ -11,6 +11,7 @@ Inbox::~Inbox() {
 }
 
 void Inbox::put(engine::Notice&& notice) {
+  const bool calls_attendant = engine::tells_of_a_loss(notice);
   {
     const std::lock_guard lock(mutex_);
     auto item = std::make_unique<Item>();
@@ -21,6 +22,8 @@ void Inbox::put(engine::Notice&& notice) {
   }
   ::sem_post(&waiting_);
   if (os::Bell* const bell = bell_) bell->ring();
+  if (calls_attendant) return summons_.call();
+  if (summons_.is_attending) summons_.bell.ring();
 }
 
 bool Inbox::rings_have_news() const { return rings_->has_news(); }

@@ -30,6 +30,19 @@ class Inbox {
   // For a thread that waits for other things too. Null for none.
   void also_ring(os::Bell* bell) { bell_ = bell; }
 
+  // Of the rank's Attendant. News of a loss calls that, and any notice rings while it attends.
+  struct Summons {
+    os::Bell bell;
+    std::atomic<bool> is_called = false;
+    std::atomic<bool> is_attending = false;
+
+    void call() {
+      is_called = true;
+      bell.ring();
+    }
+  };
+  Summons& summons() { return summons_; }
+
   // Their news ends a wait as a notice does, and so counts against empty(). Null for none.
   void also_watch(const MailRings* rings) { rings_ = rings; }
   // For a leader that sleeps in its poller: has the rings' writers wake that, until it is awake.
@@ -58,7 +71,8 @@ class Inbox {
   std::atomic<std::uint64_t> taken_ = 0;
   std::atomic<std::uint64_t> count_ = 0;
   std::atomic<os::Bell*> bell_ = nullptr;
-  const MailRings* rings_ = nullptr;  // Only the program's threads read it.
+  const MailRings* rings_ = nullptr;  // Only threads that take notices read it.
+  Summons summons_;
 };
 
 }  // namespace gridcast::runtime

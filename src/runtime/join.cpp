@@ -18,6 +18,7 @@
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
 #include "os/poller.hpp"
+#include "runtime/attendant.hpp"
 #include "runtime/checkpoint_settings.hpp"
 #include "runtime/code_watch.hpp"
 #include "runtime/departure.hpp"
@@ -178,6 +179,11 @@ class RankEndpoint final : public client::Endpoint {
     // The outcome matters more than the note.
   }
   bool take_calls_back() override { return node_->take_calls_back(); }
+  void set_attendant(std::function<bool()> attend) override {
+    attendant_.reset();
+    if (attend) attendant_.emplace(inbox_, std::move(attend));
+  }
+  void call_attendant() override { inbox_.summons().call(); }
   void hang_up() override {
     if (!left_note_.empty()) ::mknod(left_note_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
     node_->hang_up();
@@ -250,6 +256,7 @@ class RankEndpoint final : public client::Endpoint {
     if (spare_notes_ && notice) spare_notes_->hear(*notice);
     const auto* const finished = notice ? std::get_if<engine::Finished>(&*notice) : nullptr;
     if (finished != nullptr && finished->error != Error::none && finished->epoch > Epoch{1} &&
+        finished->communicator != engine::CommunicatorId::side &&
         noted_.exchange(finished->epoch) != finished->epoch) {
       try {
         launcher_.rewrite(bootstrap::Mailbox::told_of(rank_),
@@ -306,6 +313,7 @@ class RankEndpoint final : public client::Endpoint {
   std::optional<Meetings> meetings_;
   Time shown_life_at_;
   std::unique_ptr<ExitHalt> exit_halt_;
+  std::optional<Attendant> attendant_;
 };
 
 config::Settings settings_to_join_with(const JoinOptions& options) {

@@ -26,6 +26,10 @@ class RankProcess::Line final : public client::Endpoint {
     return notice;
   }
   std::uint64_t count_arrived_notices() const override { return taken_ + process_.notices_.size(); }
+  void set_attendant(std::function<bool()> attend) override {
+    process_.attend_ = std::move(attend);
+  }
+  void call_attendant() override { process_.call_attendant(); }
   bool follows_input_copies() const override { return process_.slot_ == 0; }
   void zero(std::span<std::byte> bytes) override { process_.home_.zero(bytes); }
   std::shared_ptr<client::ResultView> open_result(std::uint64_t key, std::size_t size) override {
@@ -59,8 +63,20 @@ void RankProcess::run(const RankProgram& program) {
 }
 
 void RankProcess::notify(engine::Notice notice) {
+  const bool calls_attendant = is_attending_ || engine::tells_of_a_loss(notice);
   notices_.push_back(std::move(notice));
   if (std::exchange(awaits_notice_, false)) wake_at(now());
+  if (calls_attendant) call_attendant();
+}
+
+void RankProcess::call_attendant() {
+  if (std::exchange(is_attendant_called_, true)) return;
+  clock_.at(now(), home_.node(), [weak = weak_from_this()] {
+    const std::shared_ptr<RankProcess> process = weak.lock();
+    if (!process || process->home_.killed()) return;
+    process->is_attendant_called_ = false;
+    process->is_attending_ = process->attend_ && process->attend_();
+  });
 }
 
 void RankProcess::unwind() {

@@ -54,6 +54,7 @@ class RankProcess final : public Process, public std::enable_shared_from_this<Ra
   void run(const RankProgram& program);
   void wake_at(Time time);
   void suspend();
+  void call_attendant();
 
   HostNode& home_;
   Clock& clock_;
@@ -61,6 +62,9 @@ class RankProcess final : public Process, public std::enable_shared_from_this<Ra
   Rank rank_;
   Fiber fiber_;
   std::deque<engine::Notice> notices_;
+  std::function<bool()> attend_;  // It runs outside the fiber.
+  bool is_attending_ = false;
+  bool is_attendant_called_ = false;
   bool awaits_notice_ = false;
   bool was_not_needed_ = false;
 };

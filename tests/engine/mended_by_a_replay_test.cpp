@@ -20,6 +20,7 @@ struct Life {
   std::function<void()> die;
   int step = 0;
   std::optional<Communicator> team;
+  std::optional<Communicator> inner;
 
   bool is_doomed() const { return step == 1 && world.rank() == kVictim && !world.rejoined(); }
   Outcome find_team(int colour) {
@@ -79,9 +80,8 @@ class AReplay : public testing::Test {
                              state, [] {}, work)
                          .error());
     });
-    simulation_->observe([this](NodeId /*node*/, const Event& event) {
-      EXPECT_NE(event.kind, EventKind::hung_rank);
-    });
+    simulation_->observe(
+        [](NodeId /*node*/, const Event& event) { EXPECT_NE(event.kind, EventKind::hung_rank); });
     EXPECT_EQ(simulation_->run(), std::nullopt);
     EXPECT_EQ(ends.size(), kRanks);
     return ends;
@@ -154,6 +154,7 @@ TEST_F(AReplay, KeepsASurvivorsDropThoughTheDeadRanksWasEarlier) {
 TEST_F(AReplay, GivesBackWhatTheNewcomerLeftBeforeItsRestore) {
   after_restore_ = [](Life& life) { return life.find_team(0); };
   before_restore_ = [](Life& life) {
+    life.process.sleep(1s);
     if (std::optional<Communicator> team = life.world.reopen("team")) team->leave();
   };
   at_end_ = [](Life& life) { return life.team.value().barrier(); };
@@ -163,6 +164,24 @@ TEST_F(AReplay, GivesBackWhatTheNewcomerLeftBeforeItsRestore) {
 TEST_F(AReplay, AnswersTheSplitOfARankThatWasLeftOut) {
   after_restore_ = [](Life& life) { return life.find_team(life.world.rank() == kVictim ? -1 : 0); };
   expect_no_failure(only_die);
+}
+
+// The restore closes "team", which has been regrouped. The split of its first teams stands.
+TEST_F(AReplay, OrARestoreAnswersANestedSplitThoughItsParentIsMadeAgain) {
+  after_restore_ = [](Life& life) {
+    life.inner = life.world.reopen("team/inner");
+    Outcome outcome = life.find_team(life.world.rank() / 3);
+    if (!outcome || life.inner) return outcome;
+    const Split made = life.team.value().split("inner", life.team->rank() == 2 ? -1 : 0);
+    life.inner = made.communicator;
+    return made.outcome;
+  };
+  const auto regroup_and_die = [](Life& life) {
+    const Outcome outcome =
+        life.step == 1 ? life.world.split("team", life.world.rank() % 2).outcome : Outcome();
+    return outcome ? only_die(life) : outcome;
+  };
+  EXPECT_THAT(run(regroup_and_die), Each(Error::none));
 }
 
 Outcome overlap(Life& life) {

@@ -162,11 +162,11 @@ void expect_to_be_safe_while_retiring(Job job, Nodes retiring) {
   for (std::size_t rank = 0; rank < holders.size(); ++rank)
     petitions[rank].wish = (holders[rank] & retiring) != 0 ? Wish::retire : Wish::stay;
   const std::vector<Rank> partners = choose_partners(ranks, job.domains());
-  const std::vector<NodeId> movers = choose_movers(job.map, ranks, petitions, partners);
+  const auto [movers, copies, successor] =
+      choose_move(job.map, ranks, job.domains(), petitions, {partners}, job.map.idle_nodes());
   if (movers.empty()) return;
   std::vector<Nodes> stand_ins(holders.size());
-  for (const ThirdCopy& copy : choose_stand_ins(ranks, job.domains(), partners, movers))
-    stand_ins[copy.of] = holders[copy.to];
+  for (const ThirdCopy& copy : copies) stand_ins[copy.of] |= holders[copy.to];
   for (const NodeId node : movers) job.map.set_live(node, false);
   for (Nodes& holder : holders) holder &= ~set_of(movers);
   std::vector<Nodes> senders = holders;
@@ -186,6 +186,21 @@ TEST(SingleFaults, TakeNoStateWhileANodeRowColumnOrMachineRetires) {
   for_each_job(14, [](const Job& job) {
     if (!job.map.is_whole()) return;
     for (const Nodes retiring : job.faults()) expect_to_be_safe_while_retiring(job, retiring);
+  });
+}
+
+TEST(SingleFaults, KeepNoNodeOfAWholeGridFromRetiring) {
+  for_each_job(14, [](const Job& job) {
+    if (!job.map.is_whole() || 2 * job.map.idle_nodes().size() >= job.map.live_count()) return;
+    const RankTable ranks(job.map, 1);
+    Keepers keepers{choose_partners(ranks, job.domains())};
+    keepers.seconds = choose_second_partners(ranks, job.domains(), keepers.partners);
+    for (Rank rank = 0; rank < ranks.size(); ++rank) {
+      const NodeId node = ranks.holder(rank);
+      if (!can_do_without(job.map, node)) continue;
+      ASSERT_TRUE(make_safe(ranks, job.domains(), keepers, {node}, job.map.idle_nodes()))
+          << job << ": node " << index(node);
+    }
   });
 }
 

@@ -75,6 +75,12 @@ if(SPIN)
   add_test(NAME model.FindsEachPlantedBug.lease
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs lease)
   add_test(NAME model.AMoveCostsNoMajority COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model movers)
+  foreach(ranks 2 3)
+    add_test(NAME model.NoMoveMakesACheckpointLessSafe.${ranks}
+             COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model safe_moves ${ranks})
+  endforeach()
+  add_test(NAME model.LostCopiesAreRemadeWhileProgramsCompute
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model mending 2)
   add_test(NAME model.ALoneDeathIsReplayedAtAnyMomentOfTwoTimesteps
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replay 3 6 1)
   add_test(NAME model.TwoDeathsAreReplayedUnlessOneTookTheOthersRecord
@@ -105,7 +111,7 @@ if(SPIN)
   endforeach()
   add_test(NAME model.AHomeGivesItsRanksOnlyTheConfirmedImage
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model sent_home 3)
-  foreach(model cut_offs sent_home holders replay replayed_batch replayed_messages replayed_drops withdrawn_save told_again messages)
+  foreach(model cut_offs sent_home safe_moves mending holders replay replayed_batch replayed_messages replayed_drops withdrawn_save told_again messages)
     add_test(NAME model.FindsEachPlantedBug.${model}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
   endforeach()

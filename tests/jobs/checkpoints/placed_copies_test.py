@@ -22,7 +22,12 @@ class SavingJob(JobTest):
     def await_save(self) -> None:
         self.job.must_say("has saved")
         starts = [json.loads(line) for log in self.folder.glob("events*") for line in log.read_text().splitlines()]
-        self.pids: dict[int, int] = {start["node"]: start["pid"] for start in starts}
+        self.pids: dict[int, int] = {start["node"]: start["pid"] for start in reversed(starts)}  # The leaders.
+        self.last_pids: dict[int, int] = {start["node"]: start["pid"] for start in starts}
+
+    def hold_mending_up(self, node: int) -> None:
+        """No lost copy is remade while that node lives, as if the states were long. It needs two ranks."""
+        os.kill(self.last_pids[node], signal.SIGSTOP)
 
     def await_map(self, nodes: int, on: int) -> None:
         """The next fault may cut a node off from those that have heard of the map before it."""
@@ -102,11 +107,25 @@ class ADamagedMesh(SavingJob):
         self.die_in_turn((3, 11), maps=(9, 8), survivor=15)
         self.assert_succeeds(restore=1, rank_0_is_left_out=True)
 
-    def test_is_told_of_the_loss_if_only_spares_are_left(self) -> None:
-        self.begin("--grid", "3x3", "--wrap=false", "--cut", "0-1", "--spares", 3)
+    def leave_only_spares(self) -> None:
+        self.begin("--grid", "3x3", "--wrap=false", "--cut", "0-1", "--spares", 3, "--ranks-per-node", 2)
         (self.folder / "no-restores").touch()
+        self.hold_mending_up(3)
         self.die_in_turn((5, 4, 3), maps=(8, 5, 3), survivor=7)
         (self.folder / "no-restores").unlink()
+
+    @known_issue("lost data",
+                 trigger="Only idle spares outlive a loss whose nodes go in turn, faster than the lost copies are "
+                         "remade, as on a small grid with many spares in one place.",
+                 effect="The checkpoint in memory is lost.",
+                 way_round="Spread the spares, or keep checkpoints on disk.")
+    def test_keeps_its_checkpoint_if_only_spares_are_left(self) -> None:
+        self.leave_only_spares()
+        with symptom("state_lost"):
+            self.assert_succeeds(restore=1, rank_0_is_left_out=True)
+
+    def test_is_told_of_the_loss_if_only_spares_are_left(self) -> None:
+        self.leave_only_spares()
         self.assertNotIn(self.job.exit_code(), (0, None))
         self.assertIn("restore gave state_lost", self.job.output())
         self.assertEqual(self.job.output().count("restore gave no_checkpoint"), 1)
@@ -201,17 +220,21 @@ class TwoRowsWithSparesInOne(SavingJob):
 
 
 class TwoMachinesWithDisksAndSparesOnOne(SavingJob):
-    """The limit of docs/checkpoints.md: the first machine's states outlive it only on disk."""
+    """The limit of docs/checkpoints.md: unless there is time, the first machine's states outlive it only on disk."""
 
-    def restore_after_the_first_dies_in_turn(self, keeps_parts: bool) -> str:
-        flags = "--grid", "2x4", "--spares", 3, "--checkpoint-folder", "disk"
+    def restore_after_the_first_dies_in_turn(self, keeps_parts: bool, leaves_time: bool = False) -> str:
+        flags = "--grid", "2x4", "--spares", 3, "--ranks-per-node", 2, "--checkpoint-folder", "disk"
         self.job, other = [self.start(*flags, *self.cluster(at, 2), "--event-log", f"events-{at}", kept="disk")
                            for at in range(2)]
         self.await_save()
         self.job.must_say("is confirmed on disk")
         (self.folder / "no-restores").touch()
+        if not leaves_time:
+            self.hold_mending_up(3)
         self.send(signal.SIGSTOP, 0)
         self.await_map(7, on=4)
+        if leaves_time:
+            other.must_say("lost copies are remade")
         self.send(signal.SIGSTOP, 1, 2, 3)
         self.await_map(4, on=4)
         self.send(signal.SIGKILL, 0, 1, 2, 3)
@@ -228,6 +251,19 @@ class TwoMachinesWithDisksAndSparesOnOne(SavingJob):
 
     def test_outlive_the_first_in_turn_by_the_checkpoint_on_disk(self) -> None:
         self.assertEqual(self.restore_after_the_first_dies_in_turn(keeps_parts=True), "none")
+
+    @known_issue("lost data",
+                 trigger="One machine has half of the nodes and most of the ranks, and its nodes die in turn, faster "
+                         "than the lost copies are remade.",
+                 effect="The checkpoint in memory is lost, and the job goes back to the one on disk.",
+                 way_round="Give both halves as many spares.")
+    def test_outlive_the_first_in_turn_in_memory(self) -> None:
+        outcome = self.restore_after_the_first_dies_in_turn(keeps_parts=False)
+        with symptom("refused"):
+            self.assertEqual(outcome, "none")
+
+    def test_outlive_it_in_memory_if_there_is_time_to_remake_the_copies(self) -> None:
+        self.assertEqual(self.restore_after_the_first_dies_in_turn(keeps_parts=False, leaves_time=True), "none")
 
     def test_are_refused_their_restore_if_that_has_gone_too(self) -> None:
         self.assertEqual(self.restore_after_the_first_dies_in_turn(keeps_parts=False), "refused")

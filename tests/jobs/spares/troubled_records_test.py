@@ -54,7 +54,8 @@ class ARecord(JobTest):
     @unsanitized
     def test_is_dropped_by_a_spare_that_finds_no_memory(self) -> None:
         hold = "[ $GRIDCAST_PROCESS = 0 ] && until [ -e limited ]; do sleep 0.05; done"
-        job = self.start("broadcast", 20, 40, shell=hold)
+        # Threads that start after the limit is chosen would each take 64 MB of it for an arena.
+        job = self.start("broadcast", 20, 40, shell=f"export MALLOC_ARENA_MAX=1; {hold}")
         job.must_say("process 4 is")
         spare = int(re.findall(r"process 4 is (\d+)", job.output())[0])
         status = Path(f"/proc/{spare}/status")
