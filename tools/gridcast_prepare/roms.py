@@ -97,7 +97,7 @@ class Roms(Model):
         if first < 0:
             raise Refusal(f"{self.path}: the start is {-first} steps before DSTART, so a restart would count its steps "
                           "anew. Set DSTART to the time of the start")
-        roms_output.check(given, first, last)
+        roms_output.check(given, first, last, self.steps_in)
         if step is not None and step >= last:
             raise Refusal(f"{self.path}: the model is to end at step {last}, but the run has come to step {step}")
         if step is not None and (keyword := roms_output.obstacle_at(given, step, last)):

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import dataclasses
 from pathlib import Path
+from typing import Callable
 
 from . import files
 from .attempt import Refusal
@@ -64,7 +65,7 @@ def obstacle_at(given: Input, step: int, last: int) -> str:
     return next(filter(None, (it.obstacle_at(step, last) for it in outputs_of(given))), "")
 
 
-def check(given: Input, first: int, last: int) -> None:
+def check(given: Input, first: int, last: int, steps_in: Callable[[Path], dict[int, int]]) -> None:
     period = given.count("NRST", 0)
     restarts = range((first // period + 1) * period, last - period + 1, period) if period > 0 else range(0)
     if not restarts:
@@ -77,11 +78,11 @@ def check(given: Input, first: int, last: int) -> None:
         if kind in MEANS and output.period == 1:
             raise Refusal(f"{given.name}: with N{kind} == 1, a restart would write a record twice. Raise it{unless}")
         counts_from_dstart = not output.steps_a_file and (kind in SNAPSHOTS or output.period == period)
-        if counts_from_dstart and first != 0 and given.is_true("LDEFOUT"):
+        if counts_from_dstart and first != 0 and (given.is_true("LDEFOUT") or any(
+                min(steps_in(path).values(), default=first) > output.period for path in output.paths(first, last))):
             other_way = "" if kind == "STA" else f"set NDEF{kind} to a multiple of N{kind} that divides {first}, or "
-            raise Refusal(f"{given.name}: the run starts {first} steps after DSTART, so a restart would write its "
-                          f"{kind}NAME records in the wrong place. Either {other_way}set DSTART to the time of the "
-                          f"start{unless}")
+            raise Refusal(f"{given.name}: {kind}NAME begins after DSTART, so a restart would write its records in the "
+                          f"wrong place. Either {other_way}set DSTART to the time at which it begins{unless}")
     # Two records take turns, so each must do. Where all are kept, one is enough.
     obstacles = ((step, obstacle_at(given, step, last)) for step in restarts)
     if given.is_true("LcycleRST") or all(obstacle_at(given, step, last) for step in restarts):

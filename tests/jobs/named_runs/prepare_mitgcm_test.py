@@ -5,7 +5,7 @@ import re
 import shutil
 import struct
 
-from harness import SOURCE, main
+from harness import SOURCE, known_issue, main, symptom
 from prepared import PreparedTest
 
 TILES = (".001.001", ".002.001")
@@ -193,6 +193,21 @@ class MitgcmsInputAndFiles(PreparedTest):
         self.start_afresh(shutil.copytree(self.sea, self.folder / "old"), shutil.copy)
         os.utime(self.sea / "pickup.ckptA.001.001.meta", (0, 0))
         self.assertEqual(self.step(), 10)
+
+    @known_issue(
+        "wrong result",
+        trigger="Under `--mpi`, a lost machine's last writes reach the disk out of order, in a restart file that the "
+                "model overwrites in place.",
+        effect="The next attempt may start from a file that mixes two steps.",
+        way_round="Use `pChkptFreq` or `LcycleRST == F`, which overwrite nothing.")
+    def test_a_rolling_set_that_has_lost_a_page_is_passed_over(self) -> None:
+        self.data("nTimeSteps=100 chkptFreq=100.")
+        self.step()
+        self.write(20, "ckptB")
+        self.write(30, "ckptA", content=f"{30:<16}10")
+        step = self.step()
+        with symptom("30 != 20"):
+            self.assertEqual(step, 20)
 
     def test_a_file_that_cannot_be_read_is_an_error_and_costs_no_step(self) -> None:
         self.data()

@@ -132,6 +132,13 @@ class RomssInputAndFiles(PreparedTest):
             self.begin(start, **changes)
             self.assert_refuses(why)
 
+    def test_an_earlier_legs_history_is_continued_only_if_it_begins_at_dstart(self) -> None:
+        self.begin(72000, NHIS=10, LDEFOUT="F", NRREC=1)
+        self.write("his.nc", (20,))
+        self.assert_refuses("HISNAME begins after DSTART")
+        self.write("his.nc", (0, 10, 20))
+        self.assertEqual(self.step(), 20)
+
     def test_with_several_history_files_it_goes_on_from_the_start_of_one(self) -> None:
         self.begin(864000, NHIS=10, NDEFHIS=30, LcycleRST="F")
         self.step()
