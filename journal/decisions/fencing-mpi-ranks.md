@@ -27,4 +27,4 @@ The second reads the disk each second, and is used only where the silent machine
   So nothing there can stop one and allow the other.
 - **Writes that a kernel has cached**, and sends once a cut to the file server has healed. The process is dead by then.
 
-Both need the file system's own fence. The two commands narrow them: whatever the next attempt writes again gets a new file, but for ROMS's single output files.
+Both need the file system's own fence. The two commands narrow them: each attempt's restart files are new files.

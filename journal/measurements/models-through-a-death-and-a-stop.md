@@ -29,3 +29,5 @@ Each case had 96 steps and `NRST == 12`, with its other periods scaled to that. 
 
 All later history and all means had the same bits. In all nine runs, every file had the values that ROMS's own restarts at the same steps give.
 GRAV_ADJ and SOLITON are not counted: they failed undisturbed in these builds.
+
+The commands were [mended once more](../bugs/first-rewrite-of-prepare-mistook-files-and-edits.md) after these runs. Only three cases were then run again, with the same results.

@@ -6,7 +6,7 @@
 4. A later attempt's input is made from the user's, for the newest restart that is whole and changes no output. That
    restart is synced before the record names it, and the record before the input does. So a kill may come anywhere.
 5. With no such restart, the folder is put back as it was, and the next attempt is a first one again.
-6. An input that differs from what the last attempt had is the user's new one. It may change anything but the start.
+6. An input that differs from what the last attempt had is the user's new one. It may not change start_of().
 7. A file that cannot be read is an error, and nothing is changed for it.
 """
 from __future__ import annotations
@@ -18,7 +18,6 @@ import json
 import math
 import os
 import shlex
-import shutil
 import sys
 import time
 from pathlib import Path
@@ -54,6 +53,7 @@ class Record:
     step: int | None = None  # Of the restart that was chosen,
     source: list[str] = dataclasses.field(default_factory=list)  # and where the model finds that.
     made: list[str] = dataclasses.field(default_factory=list)  # Files that were made for it and for earlier ones.
+    copied: str = ""  # What the kept copy of the user's input holds.
     attempt: int = 1
     time: int = 0  # Which its file is given.
     format: int = FORMAT
@@ -73,7 +73,7 @@ class Model(abc.ABC):
 
     @abc.abstractmethod
     def start_of(self, text: str) -> str:
-        """The settings of an input that say where and when it starts."""
+        """The settings that no edit may change: where and when it starts, and where its output goes on."""
 
     @abc.abstractmethod
     def take_stock(self, has_run: bool) -> int:
@@ -134,6 +134,8 @@ class Model(abc.ABC):
         self.record.given = text
         kept = self.folder / self.path.name
         files.write(kept.with_name(kept.name + ".edited") if NOTICE in text else kept, text.encode(files.ENCODING))
+        if NOTICE not in text:
+            self.record.copied = text
 
     def begin(self, text: str, has_run: bool = False) -> None:
         if NOTICE in text:
@@ -154,8 +156,10 @@ class Model(abc.ABC):
         starts, newest = self.record.starts, self.start_of(self.restarted(step))
         starts.setdefault(newest, step)
         if self.start_of(text) not in (next(iter(starts)), newest, *map(self.start_of, self.record.inputs)):
-            raise Refusal(f"{self.path} now has another start or timestep ({self.start_of(text)}), but the run has "
-                          f"come to step {step}. Undo that, or create a new run")
+            known = {it for start in (newest, self.start_of(self.record.given)) for it in start.split(", ")}
+            news = ", ".join(it for it in self.start_of(text).split(", ") if it not in known)
+            raise Refusal(f"{self.path} now has another start, timestep or layout of its output ({news}), but the run "
+                          f"has come to step {step}. Undo that, or create a new run")
         self.record.given = text
         self.check()
         self.keep_input(text)
@@ -169,11 +173,13 @@ class Model(abc.ABC):
             self.begin(text, has_run)
             if not has_run:
                 return self.step_to_print()
-        record = self.record
+        record, kept = self.record, self.folder / self.path.name
+        if record.copied and files.exists(kept) and files.read(kept) not in (record.copied, text):
+            raise Refusal(f"{kept} has been edited, but is only a copy. Copy it over {self.path}, or remove it")
         self.choose()
         self.save()
-        if record.step is not None and text not in record.inputs:
-            self.take_edit(text, record.step)
+        if record.step is not None:  # The model's other files may have been edited too.
+            self.check() if text in record.inputs else self.take_edit(text, record.step)
         self.clear()
         record.attempt += 1
         if record.step is None:
@@ -194,8 +200,6 @@ class Model(abc.ABC):
         if not self.load():
             raise Refusal(f"{self.record_path} is missing")
         self.check_end()
-        if files.exists(self.aside):
-            shutil.rmtree(self.aside)  # All of it has been computed again.
 
 
 def run_command(parser: argparse.ArgumentParser, model_for: Callable[[argparse.Namespace], Model]) -> None:

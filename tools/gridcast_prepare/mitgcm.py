@@ -87,7 +87,6 @@ class Mitgcm(Model):
             if suffix == start:
                 self.record.kept = [str(it) for it in names]
         if not has_run:
-            self.record.found.update({str(it): "" for it in self.outputs() if it.suffix > first})
             self.record.found.update({it.name: files.digest(it) for it in self.own_logs()})
         return setup.first
 
@@ -194,7 +193,6 @@ class Mitgcm(Model):
         for its_suffix, names in sets.items():
             if its_suffix in ROLLING or (its_suffix.isdigit() and suffix < its_suffix <= last):
                 self.set_aside([it for it in self.own_of(names) if it not in start])
-        self.set_aside([it for it in self.outputs() if suffix < it.suffix <= last and str(it) not in record.found])
         for old in set(record.made) - {suffix}:
             self.set_aside(sets.get(old, []))
         record.made = [it for it in record.made if it == suffix]
@@ -225,9 +223,14 @@ class Mitgcm(Model):
                 self.set_aside([name] if files.exists(path) else [])
                 files.copy(copy, path)
 
+    def states_of(self, suffix: str) -> list[Name]:
+        """No diagnostics are written at a start, and a snapshot among them comes a step after its name's."""
+        diagnostics = self.setup().diagnostics()
+        return [it for it in self.outputs() if it.suffix == suffix and it.kind not in diagnostics]
+
     def keep_snapshots(self, suffix: str) -> None:
         """MITgcm writes its state as it starts, also over the files of that step, and has not computed all of it."""
-        for path in self.paths([it for it in self.outputs() if it.suffix == suffix]):
+        for path in self.paths(self.states_of(suffix)):
             files.copy(path, self.snapshots / path.name)
         files.write(self.snapshots / "suffix", suffix.encode())
 
@@ -237,7 +240,10 @@ class Mitgcm(Model):
         copies = [it for it in self.snapshots.iterdir() if Name.of(it.name)]
         if files.exists(all_copied := self.snapshots / "suffix"):
             suffix, kept = files.read(all_copied), {it.name for it in copies}
-            self.set_aside([it for it in self.outputs() if it.suffix == suffix and str(it) not in kept])
+            # A restart writes only what the first start has.
+            first = self.setup().suffix_at(next(iter(self.record.starts.values())))
+            kinds = {it.kind for it in self.states_of(first)}
+            self.set_aside([it for it in self.states_of(suffix) if it.kind in kinds and str(it) not in kept])
             all_copied.unlink()
             files.sync([self.snapshots])
         files.move(copies, self.here)

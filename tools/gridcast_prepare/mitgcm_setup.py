@@ -25,10 +25,9 @@ PACKAGES_THAT_CANNOT_RESTART = {
 
 
 class Period(NamedTuple):
-    """Something that a restart would cut in two, unless that is at one of its ends or after the last."""
+    """Something that a restart would cut in two, unless that is at one of its ends."""
     setting: str
     ends: Container[int]
-    last: int
 
 
 class Setup:
@@ -156,16 +155,22 @@ class Setup:
         for setting, period, phase in self._means():
             if period > self.dt or (period == 0 and writes_at_end and "data.diagnostics" in setting):
                 ends = set(self.steps_of(period, phase))
-                found.append(Period(setting, ends, self.last if writes_at_end else max(ends, default=self.first)))
+                if writes_at_end or ends - {self.first}:  # Or the run never writes it.
+                    found.append(Period(setting, ends))
         if period := self.package("useKPP", "data.kpp", "KPP_PARM01").number("kpp_freq"):
-            found.append(Period("kpp_freq in data.kpp", self.steps_of(period, has_calendar=False), self.last))
+            found.append(Period("kpp_freq in data.kpp", self.steps_of(period, has_calendar=False)))
         if count := nint(self.package("usePTRACERS", "data.longstep", "LONGSTEP_PARM01").number("LS_nIter")):
-            found.append(Period("LS_nIter in data.longstep", range(0, self.last, count), self.last))
+            found.append(Period("LS_nIter in data.longstep", range(0, self.last, count)))
         return found
+
+    def diagnostics(self) -> set[str]:
+        """The names of their files."""
+        names = self.package("useDiagnostics", "data.diagnostics", "DIAGNOSTICS_LIST").elements("fileName")
+        return {it.strip("'\" ") for it in names.values()}
 
     def obstacle_at(self, step: int) -> str:
         """The setting whose period a restart at this step would cut, if any."""
-        return next((it.setting for it in self.periods if step < it.last and step not in it.ends), "")
+        return next((it.setting for it in self.periods if step < self.last and step not in it.ends), "")
 
     def check(self) -> None:
         for switch, why in PACKAGES_THAT_CANNOT_RESTART.items():
@@ -195,8 +200,7 @@ class Setup:
         """A rolling set is overwritten, so all of those must do. One lasting set is enough."""
         lasting = [it for it in self.lasting_steps if self.first < it < self.last]
         rolling = sorted(it for it in self.rolling_steps if self.first < it < self.last)
-        last_end = max((it.last for it in self.periods), default=self.last)
-        if any(it <= last_end and not self.obstacle_at(it) for it in lasting):
+        if any(not self.obstacle_at(it) for it in lasting):
             return
         if cut := next(filter(self.obstacle_at, rolling or lasting), None):
             raise Refusal(f"a restart from the pickups of step {cut} would cut a period of {self.obstacle_at(cut)} in "

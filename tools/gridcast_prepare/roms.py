@@ -51,8 +51,10 @@ class Roms(Model):
 
     def start_of(self, text: str) -> str:
         given = self.read(text)
-        return ", ".join([*(f"{it} {given.number(it, 0)}" for it in ("NRREC", "DT", "DSTART", "TIME_REF")),
-                          *(f"{it} {given.word(it)}" for it in ("ININAME", "RSTNAME"))])
+        kinds = (*SNAPSHOTS, *MEANS)
+        numbers = ["NRREC", "DT", "DSTART", "TIME_REF", *(prefix + it for it in kinds for prefix in ("N", "NDEF"))]
+        return ", ".join([*(f"{it} {given.number(it, 0)}" for it in numbers),
+                          *(f"{it}NAME {given.word(f'{it}NAME', '-')}" for it in ("INI", "RST", *kinds))])
 
     def restarted(self, step: int) -> str:
         given = self.given()
@@ -124,8 +126,8 @@ class Roms(Model):
                     and str(paths[-1]) not in self.record.found):
                 reached = max(self.steps_in(paths[-1]).values(), default=self.last_step() if paths[1:] else 0)
                 return records[:1] if reached > steps[records[0]] else records[1:]
-        raise Refusal("nothing shows which record of a netCDF-4 restart file is whole. Set LcycleRST to F, or NHIS to "
-                      f"a divisor of NRST. Then remove {ran.path('RSTNAME')}, and the run goes on from step {after}")
+        raise Refusal("nothing shows which record of a netCDF-4 restart file is whole. Set LcycleRST to F and remove "
+                      f"{ran.path('RSTNAME')}, and the run goes on from step {after}")
 
     def lack_of_output(self, after: int, step: int) -> str:
         """A power cut may have lost records that were written before the restart's."""

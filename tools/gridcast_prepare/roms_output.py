@@ -33,13 +33,13 @@ class Output:
         paths = [self.name.with_name(f"{self.name.stem}_{it:04}{self.name.suffix}") for it in numbers]
         return list(filter(files.exists, paths if each else [self.name]))
 
-    def obstacle_at(self, step: int, last: int) -> str:
+    def obstacle_at(self, step: int, first: int, last: int) -> str:
         """The keyword whose period a restart at this step would cut, if any."""
         if self.steps_a_file and step % self.steps_a_file:
             return f"NDEF{self.kind}"
         if step < self.earliest:
             return f"NTS{self.kind}"
-        return f"N{self.kind}" if step % self.period and step // self.period < last // self.period else ""
+        return f"N{self.kind}" if step % self.period and first // self.period < last // self.period else ""
 
 
 def is_in_use(given: Input, kind: str) -> bool:
@@ -62,7 +62,8 @@ def outputs_of(given: Input) -> list[Output]:
 
 
 def obstacle_at(given: Input, step: int, last: int) -> str:
-    return next(filter(None, (it.obstacle_at(step, last) for it in outputs_of(given))), "")
+    first = last - given.count("NTIMES")
+    return next(filter(None, (it.obstacle_at(step, first, last) for it in outputs_of(given))), "")
 
 
 def check(given: Input, first: int, last: int, steps_in: Callable[[Path], dict[int, int]]) -> None:

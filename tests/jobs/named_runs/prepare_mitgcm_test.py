@@ -130,11 +130,39 @@ class MitgcmsInputAndFiles(PreparedTest):
         self.step()
         for step in (20, 40, 60, 80):
             self.write(step)
-        for step in (30, 60, 90):
-            self.write(step, kinds=("mean",))
         self.assertEqual(self.step(), 60)
-        self.assertEqual(sorted({it.name[:15] for it in self.sea.glob("mean*")}),
-                         ["mean.0000000030", "mean.0000000060"])
+        self.edit("data.diagnostics", "300.", "800.")
+        self.assert_refuses("step 60, where a restart would now cut a period of frequency(2)")
+
+    def test_the_end_may_be_raised_within_the_last_period_of_a_mean(self) -> None:
+        self.data("nTimeSteps=55 pChkptFreq=100.", **MEAN)
+        self.step()
+        for step in (30, 40):
+            self.write(step)
+        self.edit("data", "nTimeSteps=55", "nTimeSteps=70")
+        self.assertEqual((self.step(), self.settings()["nEndIter"]), (30, "70"))
+
+    def test_a_snapshot_that_the_restarts_first_step_writes_is_kept(self) -> None:
+        self.data(**{**MEAN, "data.diagnostics": " &DIAGNOSTICS_LIST fileName(1)='snap ', frequency(1)=-100. /"})
+        self.step()
+        self.write(0, kinds=("snap",))
+        self.write(10)
+        self.write(10, kinds=("snap",), tiles=TILES[:1], content="half written")
+        self.step()
+        self.write(10, kinds=("snap",))
+        self.write(100)
+        self.assert_has_ended()
+        self.assertEqual([it.read_text().strip() for it in self.sea.glob("snap.*10.*.data")], ["10", "10"])
+
+    def test_an_edit_of_the_kept_copy_is_not_passed_over(self) -> None:
+        self.data()
+        self.step()
+        self.write(10)
+        self.step()
+        self.edit(kept := "prepared-for-00000000000000a1.files/data", "nTimeSteps=100", "nTimeSteps=200")
+        self.assert_refuses("Copy it over data")
+        self.put("data", self.text(kept))
+        self.assertEqual((self.step(), self.step(), self.settings()["nEndIter"]), (10, 10, "200"))
 
     def test_monthly_means_fit_monthly_pickups_by_the_calendar(self) -> None:
         months = {"data.pkg": " &PACKAGES\n useDiagnostics=T, useCAL=T,\n &\n",
@@ -223,11 +251,12 @@ class MitgcmsInputAndFiles(PreparedTest):
     def test_files_of_others_stay_and_logs_and_earlier_output_are_kept(self) -> None:
         self.write(0, "ckptB")
         self.write(500, tiles=TILES[:1])
-        self.write(40, kinds=("forcing",))
         self.data()
+        self.step()
+        self.write(40, kinds=("forcing",))
         others = self.contents()
         del others["data"]
-        self.step()
+        self.write(0, kinds=("T", "Eta"))
         for step in (10, 20):
             self.put("STDOUT.0000", f"up to {step}")
             self.write(step, kinds=("pickup", "T"))
@@ -236,7 +265,8 @@ class MitgcmsInputAndFiles(PreparedTest):
         self.write(100)
         self.assert_has_ended()
         self.assertEqual(sorted(it.read_text() for it in self.sea.rglob("STDOUT.0000")), ["up to 10", "up to 20"])
-        self.assertEqual([it.read_text().strip() for it in sorted(self.sea.glob("[TE]*.001.001.data"))], ["10", "20"])
+        self.assertEqual([it.read_text().strip() for it in sorted(self.sea.glob("[TE]*.001.001.data"))],
+                         ["0", "0", "10", "20"])
         self.assertLessEqual(others.items(), self.contents().items())
 
     def test_the_chosen_pickups_are_synced_before_data_names_them(self) -> None:

@@ -73,7 +73,9 @@ class RomssInputAndFiles(PreparedTest):
         shutil.copy(self.sea / "prepared-for-00000000000000a1.files/roms.in", self.sea)
         self.assertEqual((self.step(), self.start()), (30, ("rst_from_30.nc", "1", "70")))
         self.edit("roms.in", "DT == 3600", "DT == 1800")
-        self.assert_refuses("another start or timestep")
+        self.assert_refuses("(DT 1800.0), but the run has come to step 30")
+        self.edit("roms.in", "DT == 1800.0d0", "DT == 3600.0d0\nNHIS == 10")
+        self.assert_refuses("(NHIS 10.0), but the run has come to step 30")
 
     def test_files_of_others_stay_whatever_their_names(self) -> None:
         self.begin(ININAME="rst_from_10.nc", NRREC=1)
@@ -115,7 +117,8 @@ class RomssInputAndFiles(PreparedTest):
             self.write("his.nc", range(0, reached + 1, 5), kind="nc4")
             self.write("rst.nc", (10, 20), kind="nc4", cells=100_000)
             self.assertEqual(self.step(), whole)
-        self.edit("roms.in", "NHIS == 5", "NHIS == 0")
+        self.start_afresh()
+        self.begin()
         self.step()
         self.write("rst.nc", (30, 40), kind="nc4", cells=100_000)
         self.assert_refuses("Set LcycleRST to F")
