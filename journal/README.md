@@ -236,3 +236,5 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [MPI over the grid and the simulator on threads, timed on `a3857bd4`](measurements/mpi-and-threads-on-an-idle-machine.md)
 - [Verdicts on the known issues of identity, output and security](measurements/verdicts-on-known-limits.md)
 - [Verdicts on the known issues of `--mpi`](measurements/verdicts-on-known-mpi.md)
+- [Verdicts on the known issues of MPI models' restart files](measurements/verdicts-on-known-restarts.md)
+- [MITgcm's and ROMS's own cases through a death and a stop](measurements/models-through-a-death-and-a-stop.md)
