@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "checkpoint/checkpoint_steps.hpp"
+#include "engine/stored_names.hpp"
 
 namespace gridcast::checkpoint {
 
@@ -314,6 +315,11 @@ StepSequence CheckpointSteps::remake() {
 Outcome CheckpointSteps::end_restore(Outcome remade) {
   store_.confirm_names();
   store_.seconds_remade_in.reset();
+  if (store_.confirmed.save == 0 && store_.disk.record && !store_.disk.record->names.empty() &&
+      store_.disk.record->names == engine::StoredNames::unknown()) {
+    session_.with_names([](client::Names& names) { names.doubt_all(); });
+    if (self_ == 0) store_.confirmed.names = store_.disk.record->names;  // It may be written again.
+  }
   store_.sizes = std::move(sizes_);
   session_.under_lock([this] { store_.replay.note_restore(); });
   store_.timer.note_going_back();

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "checkpoint/checkpoint_steps.hpp"
+#include "engine/stored_names.hpp"
 #include "os/machine.hpp"
 
 namespace gridcast::checkpoint {
@@ -126,13 +127,14 @@ storage::DiskTerms DiskSteps::terms() const {
     const Position home = world_.identity().position(rank);
     homes.emplace_back(home.row, home.column);
   }
-  return {settings_.named_run,
-          homes.size(),
-          storage::layout_of(homes, world_.identity().grid.wrap),
-          settings_.lost_disks && !is_open(),
-          is_live(),
-          {},
-          settings_.any_grid};
+  const bool wraps = world_.identity().grid.wrap;
+  return {.named_run = settings_.named_run,
+          .ranks = homes.size(),
+          .layout = storage::layout_of(homes, wraps),
+          .lost_disks = settings_.lost_disks && !is_open(),
+          .is_live = is_live(),
+          .any_grid = settings_.any_grid,
+          .was_torus = wraps || settings_.named_run == 0};  // Its launchers have compared `wrap`.
 }
 
 std::vector<storage::SeenDisk> DiskSteps::Loading::ranks_disks() const {
@@ -444,6 +446,8 @@ void DiskSteps::open(const Loading& loading, storage::DiskRecord record,
                        std::ranges::count(loading.has_own, 0) == 0;
   has_opened_ = true;
   state_.resumed_from = record.checkpoint.value_or(storage::Stamp());
+  if (record.checkpoint && record.names.empty() && storage::lacks_wrap(record, terms().layout))
+    record.names = engine::StoredNames::unknown();
   record.ranks = ranks_;
   record.layout = terms().layout;
   state_.record = std::move(record);

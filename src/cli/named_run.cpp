@@ -8,6 +8,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "config/quantities.hpp"
 #include "config/settings.hpp"
 #include "launch/cluster/rerun.hpp"
 #include "launch/files/launcher_process.hpp"
@@ -28,9 +29,15 @@ constexpr const char* kRecordedSettings[] = {
     "grid",       "wrap",      "ranks-per-node", "spares",     "emulate",   "ports",
     "forwarding", "bandwidth", "latency",        "algorithms", "placement", "machine-bandwidth"};
 
-void require_fit(const storage::DiskRecord& record, const launch::JobSpec& job) {
+bool was_torus(const std::optional<storage::RunRecord>& run) {
+  return !run || !run->command.settings.contains("wrap") ||
+         config::parse_switch(run->command.settings.at("wrap"));
+}
+
+void require_fit(const storage::DiskRecord& record, const launch::JobSpec& job,
+                 bool was_torus = true) {
   const bool any_grid = config::read_settings(job.settings).any_grid;
-  if (const std::string why = launch::misfit(record, job, any_grid); !why.empty())
+  if (const std::string why = launch::misfit(record, job, any_grid, was_torus); !why.empty())
     throw std::invalid_argument("--from-checkpoint: " + why);
 }
 
@@ -144,7 +151,7 @@ void check_going_on(const storage::CheckpointFolder& folder, const launch::JobSp
                     const std::optional<storage::Stamp>& source) {
   launch::DiskView view;  // A record that cannot be read here may be whole on another disk.
   launch::read_into(view, folder, nullptr, false);
-  if (!source) return require_fit(view.report.brief, job);
+  if (!source) return require_fit(view.report.brief, job, was_torus(view.run_record));
   if (const auto description = storage::description_on(folder, *source))
     return require_fit(*description, job);
   if (job.cluster.hosts.empty() && view.record && view.record->disk_sets.size() == 1 &&

@@ -82,7 +82,7 @@ std::shared_ptr<CommHandle> Names::reopen(const CommHandle& from, std::string_vi
     explain_miss(ancestor, name);
     return nullptr;
   }
-  if (found->second.is_set_aside()) return nullptr;
+  if (found->second.is_set_aside() || found->second.is_doubted) return nullptr;
   // It may be the child of another communicator that has, or had, this one's name.
   Named& named = found->second;
   if (std::ranges::count(named.status->identity->ancestors, ancestor.id) == 0) return nullptr;
@@ -143,7 +143,13 @@ void Names::on_restored(engine::NamesRestored&& restored) {
     named.status->has_left = false;
     named.status->is_unused_since_restore = true;
     named.is_unopened = named.status->handles == 0;
+    named.is_doubted = false;
   }
+}
+
+void Names::doubt_all() {
+  left_out_.clear();
+  for (auto& [path, named] : by_path_) named.is_doubted = true;
 }
 
 bool Names::is_left_out_again(const CommIdentity& parent, std::string_view name) {

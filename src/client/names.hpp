@@ -51,6 +51,9 @@ class Names {
   void drop(const std::shared_ptr<CommStatus>& status);  // A handle from those two has gone.
   void leave(CommStatus& status) { give_up(status, /*closes=*/true); }
   bool is_left_out_again(const CommIdentity& parent, std::string_view name);
+  // After a restore of a checkpoint that does not say which names have changed. Until the next
+  // restore, reopen() finds none of those that there are. Their handles still work.
+  void doubt_all();
   engine::Moment moment() const { return moment_; }
 
   // The session calls the rest.
@@ -71,6 +74,7 @@ class Names {
     std::shared_ptr<CommStatus> status;
     std::weak_ptr<CommHandle> handle;
     bool is_unopened = false;
+    bool is_doubted = false;
 
     bool is_set_aside() const { return status->has_left; }
   };

@@ -39,6 +39,11 @@ StoredNames StoredNames::of(const Families& families, const NameHistory& history
   return names;
 }
 
+const base::Bytes& StoredNames::unknown() {
+  static const base::Bytes encoded = base::encode(StoredNames{.steady = {0}});
+  return encoded;
+}
+
 std::vector<CommunicatorId> StoredNames::outdated_among(const Families& families) const {
   std::vector<CommunicatorId> outdated;
   for (const auto& [id, family] : holders_of(spent, families)) {

@@ -14,6 +14,8 @@ namespace gridcast::engine {
 struct StoredNames {
   // As a save or a restore succeeds.
   static StoredNames of(const Families& families, const NameHistory& history);
+  // Encoded. It stands in for those of an earlier release, which kept none, and closes nothing.
+  static const base::Bytes& unknown();
   // Of a new attempt's communicators, those that a restore of this checkpoint closes.
   std::vector<CommunicatorId> outdated_among(const Families& families) const;
 

@@ -294,15 +294,15 @@ class Judge {
   Stamp newest_;
 };
 
-// A layout is XORed with one of these. One from before 0.4.0 has neither, and fits both.
+// A layout is XORed with one of these. One from before 0.4.0 has neither.
 constexpr std::uint64_t kMeshMark = 1;
 constexpr std::uint64_t kTorusMark = 2;
 
-bool is_same_layout(std::uint64_t stored, std::uint64_t own) {
-  return stored == own || stored == (own ^ kMeshMark) || stored == (own ^ kTorusMark);
-}
-
 }  // namespace
+
+bool lacks_wrap(const DiskRecord& record, std::uint64_t layout) {
+  return record.layout == (layout ^ kMeshMark) || record.layout == (layout ^ kTorusMark);
+}
 
 std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes, bool wraps) {
   return base::checksum(base::encode(homes)) ^ (wraps ? kTorusMark : kMeshMark);
@@ -311,7 +311,15 @@ std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes, bool wrap
 std::string misfit(const DiskRecord& record, const DiskTerms& terms) {
   if (!record.checkpoint) return "";
   if (record.ranks == terms.ranks) {
-    if (is_same_layout(record.layout, terms.layout) || terms.any_grid) return "";
+    const std::uint64_t marked = record.layout ^ (terms.was_torus ? kTorusMark : kMeshMark);
+    if (record.layout == terms.layout || terms.any_grid) return "";
+    if (lacks_wrap(record, terms.layout) && marked == terms.layout) return "";
+    if (lacks_wrap(record, terms.layout)) {
+      return fmt::format(
+          "the checkpoint on disk is from before 0.4.0, and counts as a {}'s. If its run had this "
+          "`wrap`, or the state does not depend on that, set `any-grid` for one start",
+          terms.was_torus ? "torus" : "mesh");
+    }
     return fmt::format(
         "the checkpoint on disk is of another grid, with {} ranks in other rows or columns or with "
         "another `wrap`. If the state does not depend on those, set `any-grid`. To begin afresh, "

@@ -51,6 +51,7 @@ struct DiskTerms {
   std::function<bool(const std::vector<bool>&)> can_hold_all_ranks = {};
   bool any_grid = false;        // The program's state does not depend on where its ranks are.
   bool heeds_requests = false;  // It is to found an attempt, and so decides on going back.
+  bool was_torus = true;        // For a record that lacks_wrap().
 };
 
 struct DiskVerdict {
@@ -81,6 +82,8 @@ inline constexpr std::string_view kHoldsABackup =
 std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes, bool wraps);
 // Why a job cannot restore that record's checkpoint, whatever disks it has. Empty if it can.
 std::string misfit(const DiskRecord& record, const DiskTerms& terms);
+// Whether it is of that layout, but from before 0.4.0, which did not tell a mesh from a torus.
+bool lacks_wrap(const DiskRecord& record, std::uint64_t layout);
 
 // Whether several hosts are here, and all show one disk. If that is the senior of two, the junior
 // was a bare mount point, which none will show again. So it counts as for a live job.

@@ -55,14 +55,17 @@ std::size_t home_of_rank_0(const JobSpec& job, const JobLayout& layout) {
   return 0;
 }
 
-std::string misfit(const storage::DiskRecord& record, const JobSpec& job, bool any_grid) {
+std::string misfit(const storage::DiskRecord& record, const JobSpec& job, bool any_grid,
+                   bool was_torus) {
   const RankTable ranks = job.ranks();
   std::vector<std::pair<int, int>> homes;
   homes.reserve(ranks.size());
   for (Rank rank = 0; rank < ranks.size(); ++rank)
     homes.emplace_back(ranks.shape().row(ranks.home(rank)), ranks.shape().column(ranks.home(rank)));
   const std::uint64_t layout = storage::layout_of(homes, ranks.shape().wrap);
-  return storage::misfit(record, {.ranks = homes.size(), .layout = layout, .any_grid = any_grid});
+  return storage::misfit(
+      record,
+      {.ranks = homes.size(), .layout = layout, .any_grid = any_grid, .was_torus = was_torus});
 }
 
 std::vector<storage::SeenDisk> disks_of(const LauncherView& launcher,

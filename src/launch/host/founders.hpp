@@ -17,7 +17,8 @@ std::string lack_of_nodes(const std::vector<bool>& machines, const JobSpec& job,
 std::size_t home_of_rank_0(const JobSpec& job, const JobLayout& layout);  // A machine.
 
 // Why that record's checkpoint is not of the grid that the command gives. Empty if it is.
-std::string misfit(const storage::DiskRecord& record, const JobSpec& job, bool any_grid);
+std::string misfit(const storage::DiskRecord& record, const JobSpec& job, bool any_grid,
+                   bool was_torus = true);
 
 // The disks as the launchers have reported them. Those of all other `machines` are away.
 std::vector<storage::SeenDisk> disks_of(const LauncherView& launcher,
