@@ -231,6 +231,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Verdicts on the known issues of calls, messages and requests](measurements/verdicts-on-known-messages.md)
 - [Verdicts on replay and messages](measurements/verdicts-on-replay-and-messages.md)
 - [Verdicts on replayed batches and shared buffers](measurements/verdicts-on-replayed-batches-and-shared-buffers.md)
+- [Verdicts on known issues of states, loaded code and launching](measurements/verdicts-on-known-states-and-launching.md)
 - [Ten deaths and their repairs on `a3857bd4`](measurements/ten-deaths-and-repairs.md)
 - [Replay, coding and an MPI model on many machines](measurements/replay-on-many-machines.md)
 - [MPI over the grid and the simulator on threads, timed on `a3857bd4`](measurements/mpi-and-threads-on-an-idle-machine.md)

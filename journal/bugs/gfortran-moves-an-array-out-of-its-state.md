@@ -4,7 +4,7 @@
 
 **Cause.** gfortran allocates a new array and frees the old one, though the shapes conform. A state holds only addresses.
 
-**Fix.** The module is a static library, and now brings a hidden `free()` and `realloc()`. They note when memory that a state names is given back, and each call that takes such a state is refused.
+**Fix.** The module is a static library, and now brings its own `free()` and `realloc()`. They note when memory that a state names is given back, and each call that takes such a state is refused.
 That also catches a program that deallocates an array and forgets to make its state anew.
 
 | weighed | why not |
@@ -12,9 +12,10 @@ That also catches a program that deallocates an array and forgets to make its st
 | An overload of `gridcast_buffer` for allocatables | Fortran cannot tell it from the one for `pointer, intent(in)`, which today's calls need. |
 | Keep the address of the array's descriptor, and follow it | It may be a temporary, or that of a pointer which the program points at each field in turn. gfortran's descriptors do not say which. |
 | Look at the allocator's chunk in each save | The memory may be in use again by then. |
-| A visible `free()`, for the whole process | It would see the program's other shared libraries too. But two copies of the module, or a preloaded allocator, could then call each other in a circle. |
+| A hidden `free()`, which only the program's own calls reach | It was built first. An independent check found that a statically linked allocator's `free()` inherits that visibility, so every rank crashed as it started. |
 
-**What is left.** An array that is moved by another shared library than the one that links the module goes unseen. The manual says so.
+**What is left.** Nothing is seen beside a statically linked allocator, or if the module is in a library that is opened later. Nor is a swap by `move_alloc` or of pointers, which frees nothing, and which two independent checks showed.
+The manual's rule is to make the state anew after a swap. A program that does so only before its next save looks the same to the library, so refusing it would refuse the right one too. `is_not_saved_under_anothers_name` is the known issue.
 
 **Cost.** Each `free()` of the program asks for the block's size and reads one or two counters. A block of over 64 KiB, or one on a watched page, is held against each watched address.
 

@@ -8,3 +8,11 @@
 
 **Test.** `jobs.AFirstLoad.*`, of which three failed without the fix. Two older tests have their stricter forms back: a restarted rank with a rebuilt library is kept out,
 and a newcomer with an edit ends while no survivor does.
+
+## An independent check of the fix
+
+A library's digest was taken from its file, at the rank's next call. If the file was rebuilt in between, a rank with the right build was ended. With no build id, two builds passed for one.
+The ledger now goes by what is in memory: the build id, or else the read-only segments. The latter miss a change of initialized data alone.
+
+**Still open.** A library that is closed again before the next call is never seen: `of_a_rebuilt_library_that_is_closed_at_once_gives_no_sum`. Only our own `dlclose()` could catch it. That is not built,
+and would not be reached from Python, where this library is loaded after the C library.

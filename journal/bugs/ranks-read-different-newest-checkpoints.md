@@ -6,8 +6,11 @@
 
 **Fix.** A founder's first choice of a run's newest goes into [the ledger of first loads](../decisions/first-loads.md). If it differs from another rank's, the later node ends before its next call can succeed.
 Demanding a name in every rank was weighed. It would end the programs that read a stopped run's folder, and nothing on disk proves that a run is stopped.
-Later choices and a newcomer's are not compared, since a rank may watch a live run, or look into its own run's folder each time that it starts.
+A rank's later choices are not compared, since it may watch a live run. Nor is a newcomer's in its own job's folders, which always have a newer one.
 
-**Cost.** Ranks that mean to read different checkpoints of one run must name them.
+An independent check found two faults in the first form. It spared every newcomer, so a spare read a later step of another run: 48 for 24. And it went by the run's name, so it ended a job that read ensemble members
+which were copies of one spin-up. Choices now go by their folders, and by the run only where a folder is one disk's share.
 
-**Test.** `jobs.AStoredCheckpoint.is_the_newest_for_all_ranks_alike_or_gives_no_sum`.
+**Cost.** A job whose ranks read the newest of a live run cannot replace a rank. They must name a checkpoint.
+
+**Test.** `jobs.TheNewestCheckpoint.*`.

@@ -69,11 +69,14 @@ const StateImage& CheckpointSteps::image() {
   if (why_not_packed_) std::rethrow_exception(why_not_packed_);
   if (image_) return *image_;
   for (const RankState::Part& part : state_.parts) session_.require_unheld(part.bytes);
-  const bool has_results = saves_ != Saves::nothing && store_.settings.saves_shared_results;
-  const std::size_t size =
-      image_
-          .emplace(state_, memory_, has_results ? store_.results.to_save(session_) : ResultViews())
-          .size();
+  ResultViews results;
+  if (saves_ != Saves::nothing && store_.settings.saves_shared_results) {
+    const std::span<const std::byte> last = store_.confirmed.own.bytes();
+    results = saves_ == Saves::by_request && is_world() && !last.empty()
+                  ? store_.results.to_save_as_in(last, memory_, session_)
+                  : store_.results.to_save(session_);
+  }
+  const std::size_t size = image_.emplace(state_, memory_, std::move(results)).size();
   if (saves_ == Saves::by_request && !store_.may_lack_room_for_forms && !store_.sizes.empty() &&
       store_.sizes[self_] != size)
     image_->give_forms_as_in(store_.confirmed.own.bytes());

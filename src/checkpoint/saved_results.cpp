@@ -1,5 +1,6 @@
 #include "checkpoint/saved_results.hpp"
 
+#include <algorithm>
 #include <ranges>
 
 namespace gridcast::checkpoint {
@@ -24,6 +25,18 @@ ResultViews SavedResults::to_save(client::Session& session) {
       if (auto view = entry.view.lock()) views.push_back(std::move(view));
     }
   });
+  for (const auto& view : views) session.require_written(*view);
+  return views;
+}
+
+ResultViews SavedResults::to_save_as_in(std::span<const std::byte> last, ImageMemory& memory,
+                                        client::Session& session) {
+  if (!has_any_.load(std::memory_order_relaxed)) return {};
+  const ResultViews open = to_save(session);
+  ResultViews views = open_those_in(last, memory, session);
+  for (const auto& view : open) {
+    if (!view->is_hidden() && std::ranges::count(views, view) == 0) views.push_back(view);
+  }
   return views;
 }
 

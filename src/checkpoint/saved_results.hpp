@@ -19,6 +19,10 @@ class SavedResults {
   void note_opened(const std::shared_ptr<client::ResultView>& view);
 
   ResultViews to_save(client::Session& session);
+  // For a request, whose image must have the size of the `last`. It has that one's results even if
+  // they have been closed, and no others that are only zeros.
+  ResultViews to_save_as_in(std::span<const std::byte> last, ImageMemory& memory,
+                            client::Session& session);
   // Those that `image` holds, in its order. It changes none. Throws std::bad_alloc.
   ResultViews open_those_in(std::span<const std::byte> image, ImageMemory& memory,
                             client::Session& session);

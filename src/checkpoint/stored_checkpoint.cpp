@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.hpp"
 #include "checkpoint/part_form.hpp"
@@ -34,6 +35,33 @@ void require_fit(const RankState::Part& part, const StoredBuffer& saved) {
                   traits->first, traits->second));
 }
 
+// Such a folder lacks some rank's own file, though it may have that rank's copy.
+bool is_one_disks_share(const storage::FoundCheckpoint& found) {
+  std::set<std::string> own_files;
+  for (const storage::FoundCheckpoint::Place& place : found.places) {
+    std::error_code is_gone;
+    for (const auto& file : std::filesystem::directory_iterator(place.folder, is_gone)) {
+      const std::string name = file.path().filename();
+      if (name.starts_with("rank-") && !file.path().has_extension()) own_files.insert(name);
+    }
+  }
+  return own_files.size() < found.description.ranks;
+}
+
+// Ranks must find the same newest in the same folders, and on the disks of one run. Whole copies of
+// a run may have gone their own ways.
+void note_choice(const storage::FoundCheckpoint& found,
+                 const std::vector<std::filesystem::path>& folders) {
+  std::string all;
+  for (const std::filesystem::path& folder : folders) all += os::NotedLoad::spelling_of(folder);
+  const auto note = [&](std::string source) {
+    os::note_load({os::NotedLoad::Kind::newest_checkpoint, std::move(source), found.name(),
+                   base::checksum(found.name()), all});
+  };
+  note("newest in " + all);
+  if (is_one_disks_share(found)) note(fmt::format("newest of run {}", found.description.run));
+}
+
 }  // namespace
 
 struct StoredCheckpoint::Found : storage::FoundCheckpoint {
@@ -59,11 +87,7 @@ StoredCheckpoint StoredCheckpoint::among(const std::vector<std::string>& folders
   }
   StoredCheckpoint checkpoint;
   checkpoint.found_ = std::make_shared<Found>(Found{storage::choose_checkpoint(paths, name)});
-  if (name.empty()) {
-    os::note_load({os::NotedLoad::Kind::newest_checkpoint,
-                   fmt::format("run {}", checkpoint.found_->description.run), checkpoint.name(),
-                   base::checksum(checkpoint.name())});
-  }
+  if (name.empty()) note_choice(*checkpoint.found_, paths);
   return checkpoint;
 }
 

@@ -51,6 +51,7 @@ class ResultView : public LibraryBuffer {
   // What the node writes. Empty unless this is its first rank.
   virtual std::span<std::byte> node_output() const = 0;
   bool is_shown() const { return is_shown_; }
+  bool is_hidden() const { return !is_shown_ && !is_restored_; }
   struct Gap {
     std::size_t offset = 0;
     std::size_t size = 0;

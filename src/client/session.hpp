@@ -76,9 +76,10 @@ class Session : public std::enable_shared_from_this<Session> {
   bool has_other_threads() const;
   ScratchBuffer take_spare(std::size_t largest = SIZE_MAX);
   ScratchBuffer share(std::size_t size, ScratchBuffer spare);  // See Endpoint.
-  // These three are in session_buffers.cpp. The last gives null if the bytes overlap none.
+  // These four are in session_buffers.cpp. The last gives null if the bytes overlap none.
   std::shared_ptr<LibraryBuffer> allocate(std::size_t size);
   std::shared_ptr<ResultView> open_result(std::uint64_t key, std::size_t size);
+  void require_written(const ResultView& result);  // Throws if a request has yet to write it.
   std::shared_ptr<LibraryBuffer> library_buffer_under(std::span<const std::byte> bytes);
   // Settles a blocking call without the node, if it can. Otherwise it gives null and does nothing.
   std::shared_ptr<const OutcomeData> meet(const CommHandle& handle, const Call& call,

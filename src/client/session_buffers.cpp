@@ -35,6 +35,11 @@ std::shared_ptr<client::ResultView> client::Session::open_result(std::uint64_t k
   return view;
 }
 
+void client::Session::require_written(const ResultView& result) {
+  const Lock lock(mutex_);
+  buffers_.require_unheld(result.bytes());
+}
+
 std::shared_ptr<client::LibraryBuffer> client::Session::library_buffer_under(
     std::span<const std::byte> bytes) {
   if (!buffers_.of_library().any() || bytes.empty() || out_of_reach()) return nullptr;

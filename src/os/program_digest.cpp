@@ -24,6 +24,7 @@ struct LoadedObject {
   std::string soname;
   std::vector<std::string> needs;
   std::string build_id;
+  std::uint64_t build = 0;
   bool is_linked = false;  // The executable needs it, perhaps through others.
 };
 
@@ -82,12 +83,36 @@ LoadedObject describe(const dl_phdr_info& info) {
   return object;
 }
 
+std::uint64_t checksum_of_constants(const dl_phdr_info& info) {
+  base::RunningChecksum sum;
+  for (const ElfW(Phdr) & segment : std::span(info.dlpi_phdr, info.dlpi_phnum)) {
+    if (segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R)
+      sum.add({at_address<std::byte>(info.dlpi_addr + segment.p_vaddr), segment.p_filesz});
+  }
+  return sum.value();
+}
+
+bool is_the_systems(const LoadedObject& library) {
+  constexpr std::array kPlaces = {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/", "linux-vdso.so."};
+  return std::ranges::any_of(kPlaces, [&](auto place) { return library.path.starts_with(place); });
+}
+
+// The memory is read under the loader's lock, so that no thread can close the library meanwhile.
+LoadedObject describe_with_build(const dl_phdr_info& info) {
+  LoadedObject object = describe(info);
+  if (object.path.empty() || is_the_systems(object)) return object;
+  object.build =
+      object.build_id.empty() ? checksum_of_constants(info) : base::checksum(object.build_id);
+  return object;
+}
+
 // The executable comes first.
+template <auto Describe = describe>
 std::vector<LoadedObject> loaded_objects() {
   std::vector<LoadedObject> objects;
   const auto add = [](dl_phdr_info* info, std::size_t /*size*/, void* list) {
     try {
-      static_cast<std::vector<LoadedObject>*>(list)->push_back(describe(*info));
+      static_cast<std::vector<LoadedObject>*>(list)->push_back(Describe(*info));
       return 0;
     } catch (const std::bad_alloc&) {  // It must not pass through the loader, which holds a lock.
       return 1;
@@ -105,11 +130,6 @@ void mark_linked(std::vector<LoadedObject>& objects, LoadedObject& object) {
         mark_linked(objects, other);
     }
   }
-}
-
-bool is_the_systems(const LoadedObject& library) {
-  constexpr std::array kPlaces = {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/", "linux-vdso.so."};
-  return std::ranges::any_of(kPlaces, [&](auto place) { return library.path.starts_with(place); });
 }
 
 bool is_gridcasts(const LoadedObject& library) {
@@ -150,14 +170,14 @@ std::uint64_t read_loaded_file(std::string_view path, std::string_view build_id)
   return base::checksum(build_id);
 }
 
-std::map<std::string, std::uint64_t> library_digests(bool linked) {
-  std::vector<LoadedObject> objects = loaded_objects();
+std::map<std::string, std::uint64_t> library_digests(
+    bool linked, std::vector<LoadedObject> objects = loaded_objects()) {
   mark_linked(objects, objects.front());
   std::map<std::string, std::uint64_t> digests;
   for (const LoadedObject& library : std::span(objects).subspan(1)) {
     const std::string& path = library.path;
     if (library.is_linked != linked || is_the_systems(library) || is_gridcasts(library)) continue;
-    digests[path] = loaded_digest(path, library.build_id);
+    digests[path] = library.build != 0 ? library.build : loaded_digest(path, library.build_id);
   }
   return digests;
 }
@@ -205,6 +225,10 @@ std::uint64_t loaded_digest(std::string_view path, std::string_view build_id) {
 }
 
 std::map<std::string, std::uint64_t> opened_library_digests() { return library_digests(false); }
+
+std::map<std::string, std::uint64_t> opened_library_builds() {
+  return library_digests(false, loaded_objects<describe_with_build>());
+}
 
 std::uint64_t count_library_loads() {
   std::uint64_t loads = 0;

@@ -28,6 +28,9 @@ std::uint64_t file_digest(const std::string& path);
 std::uint64_t own_build_digest();
 // Likewise of each library that it has preloaded or opened by itself, by its path.
 std::map<std::string, std::uint64_t> opened_library_digests();
+// The same libraries, by what is in memory, so that no later change of a file counts: the build
+// id, or else the segments that are read-only.
+std::map<std::string, std::uint64_t> opened_library_builds();
 // It grows whenever this process loads a library.
 std::uint64_t count_library_loads();
 // Of the loaded file with this build id. The executable's path is empty.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <ranges>
 
@@ -24,6 +25,12 @@ bool names_a_descriptor(std::string_view path) {
 }
 
 }  // namespace
+
+CodeWatch::CodeWatch(const config::Settings& settings) : compares_code_(!settings.programs_differ) {
+  for (const std::filesystem::path& own : {settings.checkpoint_folder, settings.archive}) {
+    if (!own.empty()) own_folders_.push_back(os::NotedLoad::spelling_of(own));
+  }
+}
 
 bool CodeWatch::has_new_libraries() const {
   return compares_code_ && os::count_library_loads() != libraries_seen_;
@@ -71,9 +78,11 @@ void CodeWatch::add_code(const os::NotedLoad& load) {
                   load.name));
 }
 
-// A rank may look again for a newer one. A newcomer always finds one, if the run is its own.
+// A rank may look again for a newer one. A newcomer always finds one in its own job's folders.
 void CodeWatch::add_checkpoint(const os::NotedLoad& load) {
-  if (!is_founder_ || digests_.contains(load.source)) return;
+  const auto holds_it = [&](const std::string& own) { return load.folder.starts_with(own); };
+  if (!is_founder_ && std::ranges::any_of(own_folders_, holds_it)) return;
+  if (digests_.contains(load.source)) return;
   add(load,
       fmt::format("it has opened {} as a run's newest, and another rank a different one. Give "
                   "all ranks one copy, or a checkpoint's name",
@@ -90,7 +99,7 @@ void CodeWatch::look() {
   }
   if (!has_new_libraries()) return;
   const std::uint64_t loads = os::count_library_loads();
-  for (const auto& [path, digest] : os::opened_library_digests()) {
+  for (const auto& [path, digest] : os::opened_library_builds()) {
     const auto place =
         places_.try_emplace(path, std::filesystem::absolute(path).lexically_normal());
     add_code({os::NotedLoad::Kind::code, place.first->second, path, digest});

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <map>
 
+#include "config/settings.hpp"
 #include "engine/commands.hpp"
 #include "os/noted_loads.hpp"
 
@@ -13,7 +14,7 @@ namespace gridcast::runtime {
 
 class CodeWatch {
  public:
-  explicit CodeWatch(bool programs_differ) : compares_code_(!programs_differ) {}
+  explicit CodeWatch(const config::Settings& settings);
 
   // What the node must be told before any other command. With no memory, that waits for the next.
   std::vector<LoadedFile> take_news() noexcept;
@@ -31,6 +32,7 @@ class CodeWatch {
   void add(const os::NotedLoad& load, std::string complaint);
 
   const bool compares_code_;
+  std::vector<std::string> own_folders_;
   const os::NotedLoad* latest_seen_ = nullptr;
   std::uint64_t libraries_seen_ = 0;
   std::map<std::string, std::uint64_t> digests_;

@@ -69,18 +69,16 @@ void raise_finish_count(const bootstrap::Mailbox& launcher, ProcessNumber proces
     launcher.leave_number(note, raised.steps);
 }
 
-// A script passes on its program's death and its next command's crash by the same code.
-void note_exit_when_it_comes() {
-  static std::atomic<pid_t> finisher = 0;
-  static constexpr auto kNote = [] {
-    if (const auto own = LaunchedProcess::from_variables(); own && finisher == ::getpid())
-      own->launcher.leave_number(bootstrap::Mailbox::exited(own->number), finisher);
-  };
-  if (finisher.exchange(::getpid()) != 0) return;
-  ::on_exit([](int /*status*/, void* /*nothing*/) { kNote(); },
-            nullptr);  // See static_objects.cpp.
-  std::at_quick_exit(kNote);
+std::atomic<pid_t> finisher = 0;
+
+// A script passes on its program's death and its next command's crash by the same code. This comes
+// after the program's exit handlers and destructors, in which it may still be killed.
+[[gnu::destructor]] void note_exit_after_finish() {
+  if (const auto own = finisher == ::getpid() ? LaunchedProcess::from_variables() : std::nullopt)
+    own->launcher.leave_number(bootstrap::Mailbox::exited(own->number), finisher);
 }
+
+[[gnu::constructor]] void note_quick_exit_too() { std::at_quick_exit(note_exit_after_finish); }
 
 class RankEndpoint final : public client::Endpoint {
  public:
@@ -96,7 +94,7 @@ class RankEndpoint final : public client::Endpoint {
         outsiders_note_(launcher_.place_of(bootstrap::Mailbox::outsider(rank_))),
         left_note_(launcher_.place_of(bootstrap::Mailbox::left(rank_))),
         warn_(warn_of_unchecked_failures(job.settings)),
-        code_(job.settings.programs_differ) {
+        code_(job.settings) {
     const auto start = job.hosts_node() ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
     if (job.hosts_node()) prefault_heap(settings.shape);
@@ -160,7 +158,7 @@ class RankEndpoint final : public client::Endpoint {
     if (spare_notes_) spare_notes_->note_leaving();
     if (end == client::JobEnd::finished) {
       note_change(absent, {}, {});
-      note_exit_when_it_comes();
+      finisher = ::getpid();
       return raise_finish_count(launcher_, rank_, &bootstrap::FinishCount::after_finish);
     }
     launcher_.leave_number(Mailbox::saw_stop(rank_), 1);

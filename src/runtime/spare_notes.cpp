@@ -6,6 +6,17 @@
 #include "bootstrap/tenure_note.hpp"
 
 namespace gridcast::runtime {
+namespace {
+
+// After the first kind, the rank's calls fail without reaching its node.
+bool tells_of_eviction(const engine::Notice& notice) {
+  const auto* const life = std::get_if<engine::NewLife>(&notice);
+  const auto* const finished = std::get_if<engine::Finished>(&notice);
+  return (life != nullptr && life->error == Error::evicted) ||
+         (finished != nullptr && finished->error == Error::evicted);
+}
+
+}  // namespace
 
 void note_move(const config::Settings& settings, Wish why) {
   using bootstrap::Mailbox;
@@ -29,9 +40,8 @@ void SpareNotes::hear(const engine::Notice& notice) try {
     was_not_needed_ = refused->was_not_needed;
   } else if (const auto* const admitted = std::get_if<engine::Admitted>(&notice)) {
     launcher_.leave_number(Mailbox::given_rank(process_), admitted->communicators.front().rank);
-  } else if (const auto* const finished = std::get_if<engine::Finished>(&notice)) {
-    if (finished->error == Error::evicted && !is_leaving_ && !std::exchange(has_lost_rank_, true))
-      launcher_.leave(Mailbox::lost_rank(process_));
+  } else if (tells_of_eviction(notice) && !is_leaving_ && !std::exchange(has_lost_rank_, true)) {
+    launcher_.leave(Mailbox::lost_rank(process_));
   }
 } catch (const std::bad_alloc&) {
   // The notice matters more than the note.

@@ -74,8 +74,8 @@ class Languages(ProcessTest):
         # All are in C.
         safe = [("batch_bodies.c", name) for name in ("held", "held_count", "locks_ever_taken")]  # Thread-local.
         safe += [("openmp_locks.c", "known")] * 10 + [("openmp_locks.c", "nameless")]  # Atomic, and a lock.
-        safe += [("freed_memory.c", name) for name in  # Atomic, and a lock.
-                 ("watches", "watches_used", "watches_of_pages", "known", "known", "lock")]
+        safe += [("freed_memory.c", name) for name in  # Atomic, a lock, and thread-local.
+                 ("watches", "watches_used", "watches_of_pages", "known", "known", "lock", "is_looking")]
         safe += [("tickets.c", "spare_counters")]  # It has a lock.
         self.assertIn(safe[-1], found)
         self.assertEqual(Counter(found) - Counter(safe), {})

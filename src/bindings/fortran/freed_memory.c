@@ -2,19 +2,16 @@
  * gfortran may move an array in an assignment that should leave it in place. Nothing in Fortran
  * tells us.
  *
- * So these free() and realloc() stand between the program and its allocator. They are hidden, and
- * see only the calls of the executable or library into which the module is linked. They take no
- * lock, since any thread or forked child may call them. */
+ * So these free() and realloc() stand between the program and its allocator. They take no lock,
+ * since any thread or forked child may call them. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <malloc.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
-
-/* The headers that declare this would make our two visible. */
-size_t malloc_usable_size(void* block);
 
 enum { kMostWatches = 1 << 20, kPageBits = 12, kPageSets = 1 << 16, kMostPagesToTry = 16 };
 
@@ -80,23 +77,30 @@ static void note_end_of(void* block) {
   }
 }
 
-static void* allocators(void* _Atomic* known, const char* name) {
-  return *known != NULL ? *known : (*known = dlsym(RTLD_DEFAULT, name));
+/* dlsym() may itself call free(), and that block is then leaked. */
+static void* next_definition(void* _Atomic* known, const char* name) {
+  static _Thread_local volatile bool is_looking __attribute__((tls_model("initial-exec")));
+  if (*known != NULL || is_looking) return *known;
+  is_looking = true;
+  *known = dlsym(RTLD_NEXT, name);
+  is_looking = false;
+  return *known;
 }
 
-/* They are weak, since the program may be linked with an allocator of its own. */
-__attribute__((weak, visibility("hidden"))) void free(void* block) {
+/* They are weak, since the program may be linked with an allocator of its own. That one's would
+ * inherit any lesser visibility, and the C library would then not call it. */
+__attribute__((weak, visibility("default"))) void free(void* block) {
   static void* _Atomic known;
   void (*real)(void*) = NULL;
-  *(void**)&real = allocators(&known, "free");
+  *(void**)&real = next_definition(&known, "free");
   note_end_of(block);
-  real(block);
+  if (real != NULL) real(block);
 }
 
-__attribute__((weak, visibility("hidden"))) void* realloc(void* block, size_t size) {
+__attribute__((weak, visibility("default"))) void* realloc(void* block, size_t size) {
   static void* _Atomic known;
   void* (*real)(void*, size_t) = NULL;
-  *(void**)&real = allocators(&known, "realloc");
+  *(void**)&real = next_definition(&known, "realloc");
   note_end_of(block);
-  return real(block, size);
+  return real != NULL ? real(block, size) : NULL;
 }

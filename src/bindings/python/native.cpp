@@ -583,6 +583,10 @@ PYBIND11_MODULE(_native, module) {
       .def("sequence", [](Held& it) { return it.request->sequence(); })
       .def(
           "cancel", [](Held& it) { return it.request->cancel(); }, WithoutGil())
+      .def(
+          "is_of_ended_life",
+          [](Held& it) { return client::FortranAccess::is_of_ended_life(*it.request); },
+          WithoutGil())
       .def("wait", wait)
       .def("wait_or_abandon", wait_or_abandon)
       .def(

@@ -3,8 +3,8 @@ import re
 import signal
 import sys
 
-from fortran_harness import PROGRAMS, FortranTest
-from harness import SOURCE, JobTest, main, unsanitized
+from fortran_harness import PROGRAMS, FortranTest, compiler_is
+from harness import SOURCE, JobTest, known_issue, main, symptom, unsanitized
 
 SPARES = "--grid", "2x3", "--spares", "column", "--checkpoints", "memory", "--save-every", 4
 SHARED = "lie in the same memory"
@@ -39,6 +39,13 @@ class ASharedResult(JobTest):
 
     def test_is_saved_by_a_request(self) -> None:
         self.check("requests", *SPARES)
+
+    def test_that_is_closed_or_still_zero_changes_no_requests_size(self) -> None:
+        self.check("spare", *SPARES)
+
+    def test_that_a_request_has_yet_to_write_refuses_a_save(self) -> None:
+        output = self.assertEnds(self.launch(*SPARES, "--", self.program("feeds_back"), "unwritten"), 1)
+        self.assertIn("overlaps the output of the request", output)
 
     def test_is_restored_from_disk_and_is_no_part_of_the_state_there(self) -> None:
         on_disk = "--grid", "2x2", "--checkpoints", "disk", "--checkpoint-folder", "sea", "--stop-signal", "USR1"
@@ -77,6 +84,22 @@ class PartsThatOverlap(JobTest):
 
 
 @unsanitized
+class AFailedRequestOnPaddedRecords(JobTest):
+    def test_holds_up_no_call_after_the_restore(self) -> None:
+        self.built("python")
+        job = self.launch(*SPARES, "--", sys.executable, SOURCE / "tests/jobs/python/keeps_a_failed_request.py")
+        self.assertEqual(self.assertEnds(job).count("the depth is 7.0"), 4)
+
+
+@unsanitized
+class AResultInAFailuresCycle(JobTest):
+    def test_changes_no_requests_size_after_the_restore(self) -> None:
+        self.built("python")
+        job = self.launch(*SPARES, "--", sys.executable, SOURCE / "tests/jobs/python/sums_on_a_worker.py")
+        self.assertEqual(self.assertEnds(job).count("the heat is 625.0"), 4)
+
+
+@unsanitized
 class AForkedChild(JobTest):
     def test_never_reads_its_own_memory_in_place_of_a_shared_buffer(self) -> None:
         self.built("python")
@@ -92,6 +115,26 @@ class AFortranArrayThatMoves(FortranTest):
     def test_is_never_saved_or_restored_at_its_old_place(self) -> None:
         for job in self.jobs(PROGRAMS / "moves_its_field.f90", checkpoints="memory"):
             self.assertEqual(self.assertEnds(job).count("passed"), 2)
+
+    def test_is_watched_beside_an_allocator_that_the_program_brings(self) -> None:
+        if not compiler_is("gfortran", newest=12):
+            self.skipTest("only the system's compiler is sure to have AddressSanitizer")
+        ring = self.compile(SOURCE / "examples/ring.f90", "-O0", "-fsanitize=address", "-static-libasan")
+        watcher = self.compile(PROGRAMS / "moves_its_field.f90", "-O0", "-fsanitize=address")
+        for program in ring, watcher:
+            self.assertEnds(self.launch("--grid", "1x2", "--checkpoints", "memory", "--", program,
+                                        variables={"ASAN_OPTIONS": "detect_leaks=0"}))
+
+    @known_issue("wrong result", cause="program",
+                 trigger="In C or Fortran, two arrays of a state are swapped, by pointers or `move_alloc`, and a call "
+                         "fails or saves before the state is made anew.",
+                 effect="A restore gives each the other's values.",
+                 way_round="Make the state anew in the very next statement.")
+    def test_is_not_saved_under_anothers_name(self) -> None:
+        job = self.launch("--grid", "1x2", "--checkpoints", "memory", "--",
+                          self.compile(PROGRAMS / "moves_its_field.f90"), "swap")
+        with symptom("expected each level under its own name"):
+            self.assertEnds(job)
 
 
 if __name__ == "__main__":

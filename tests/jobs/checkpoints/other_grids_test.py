@@ -27,15 +27,6 @@ class AStoredCheckpoint(JobTest):
         self.assertIn("another `wrap`", self.assertEnds(self.launch(*words), 1))
         self.assertEqual(self.assertEnds(self.launch(*words, "any-grid")).count("passed"), 4)
 
-    def test_is_the_newest_for_all_ranks_alike_or_gives_no_sum(self) -> None:
-        self.built("python")
-        words = "--grid", "1x2", "--fail-fast", "--", sys.executable, SOURCE / "tests/jobs/python/opens_the_newest.py"
-        self.assertEnds(self.launch("--checkpoints", "disk", "--checkpoint-folder", "late", *words))
-        self.assertIn("add up to 4.", self.assertEnds(self.launch(*words, "late", "late")))
-        output = self.assertEnds(self.launch(*words, "late", "early"), 137)
-        self.assertIn("Give all ranks one copy, or a checkpoint's name", output)
-        self.assertNotRegex(output, r"add up to \d")
-
     def test_opens_as_arrays_in_python(self) -> None:
         save(self)
         self.assertIn(", 3 May\n", self.assertEnds(self.spawn(GRIDCAST, "checkpoints", "saved")))
@@ -45,6 +36,45 @@ class AStoredCheckpoint(JobTest):
         save(self)
         output = self.assertEnds(self.spawn(self.program("reads_stored"), "saved"))
         self.assertEqual(output, "4 ranks, 48 bytes, step 7, heat 205\nthe checkpoint has 4 ranks, and no rank 4\n")
+
+
+@unsanitized
+class TheNewestCheckpoint(JobTest):
+    """`early` is a copy of the folder `late`, from one step before."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.built("python")
+        self.output_of(0, "--checkpoints", "disk", "--checkpoint-folder", "late")
+
+    def output_of(self, code: int, *flags: object, case: tuple[str, ...] = ()) -> str:
+        program = sys.executable, SOURCE / "tests/jobs/python/opens_the_newest.py"
+        return str(self.assertEnds(self.launch("--grid", "1x2", "--fail-fast", *flags, "--", *program, *case), code))
+
+    def assert_gives_no_sum(self, *case: str) -> None:
+        output = self.output_of(137, case=case)
+        self.assertIn("Give all ranks one copy, or a checkpoint's name", output)
+        self.assertNotRegex(output, r"add up to \d")
+
+    def test_of_a_folder_that_stands_still_is_read(self) -> None:
+        self.assertIn("add up to 4.", self.output_of(0, case=("late", "late")))
+
+    def test_of_a_folder_that_goes_on_between_two_ranks_gives_no_sum(self) -> None:
+        self.assert_gives_no_sum("early", "overtaken")
+
+    def test_of_two_disks_of_which_one_is_stale_gives_no_sum(self) -> None:
+        for folder, rank in ("late", 1), ("early", 0):
+            for part in self.folder.glob(f"{folder}/**/rank-{rank}"):
+                part.unlink()
+        self.assert_gives_no_sum("late", "early")
+
+    def test_may_differ_between_whole_copies_of_a_run(self) -> None:
+        self.assertIn("add up to 3.", self.output_of(0, case=("late", "early")))
+
+    def test_of_another_runs_folder_is_the_same_for_a_newcomer(self) -> None:
+        program = sys.executable, SOURCE / "tests/jobs/python/opens_the_newest.py"
+        job = self.launch("--grid", "1x3", "--restarts", 1, "--", *program, "early", "replaced", "early")
+        self.assertTrue(job.says("Give all ranks one copy"), job.output())
 
 
 class AStoredCheckpointInFortran(FortranTest):

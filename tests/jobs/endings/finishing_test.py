@@ -75,6 +75,10 @@ class Finishing(JobTest):
         self.assertEnds(self.launch("--grid", "2x2", "--checkpoints", "memory", "--", "sh", "-c",
                                     '"$0" 1 dies; exit $?', self.program("finishes")))
 
+    def test_a_death_in_an_exit_handler_is_excused_in_a_script_too(self) -> None:
+        self.assertEnds(self.launch("--grid", "2x2", "--checkpoints", "memory", "--", "sh", "-c",
+                                    '"$0" 1 dies-in-exit; exit $?', self.program("finishes")))
+
     def test_a_scripts_next_program_is_another_job(self) -> None:
         job = self.launch("--grid", "2x2", "--checkpoints", "memory", "--isolation-timeout", "2s", "--", "sh", "-c",
                           '"$0" none none && exec "$0" all kill:started:5', self.program("finishes"))

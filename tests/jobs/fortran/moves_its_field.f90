@@ -31,6 +31,24 @@ contains
     call world%restore(state, outcome)
     call expect(outcome%status == gridcast_refused, "a refused restore")
   end subroutine
+
+  subroutine swap_levels()
+    type(gridcast_state) :: before, after
+    type(gridcast_outcome) :: outcome
+    real(8), allocatable :: between(:)
+    allocate (other(size(dye)), source=1d0)
+    call before%add("dye", gridcast_buffer(dye))
+    call before%add("other", gridcast_buffer(other))
+    call move_alloc(dye, between)
+    call move_alloc(other, dye)
+    call move_alloc(between, other)
+    call world%save(before, outcome)
+    call after%add("dye", gridcast_buffer(dye))
+    call after%add("other", gridcast_buffer(other))
+    if (outcome%ok()) call world%restore(after)
+    call expect(dye(1) == 1, "each level under its own name")
+    deallocate (other)
+  end subroutine
 end module
 
 program moves_its_field
@@ -45,6 +63,7 @@ program moves_its_field
   call gridcast_join(world)
   allocate (dye(1000), levels(100000, 3), source=0d0)
   call state%add("dye", gridcast_buffer(dye))
+  if (command_argument_count() > 0) call swap_levels()
 
   do i = 1, 1000  ! Other arrays may come and go.
     allocate (other(i*i), source=0d0)

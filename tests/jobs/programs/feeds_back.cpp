@@ -5,7 +5,9 @@
 //   late        it is opened in the first timestep after each restore
 //   replayed    as `early`, in replayable timesteps
 //   requests    as `early`, with start_save()
+//   spare       as `requests`, with a result that is closed and one that is opened but not written
 //   stop        as `early`, but the job stops at step 6 instead
+//   unwritten   a save comes while a request has yet to write the result
 //   overlap     two parts of the state overlap
 #include <array>
 #include <csignal>
@@ -25,13 +27,17 @@ int main(int /*count*/, char** arguments) {
   gridcast::Communicator world = gridcast::join();
   gridcast::SharedResult<long> total;
   if (which != "late") total = world.shared_result<long>("total", 1);
+  gridcast::SharedResult<long> unused;
+  if (which == "spare") unused = world.shared_result<long>("unused", 100);
   long step = 0;
   std::array<long, 1> heat{};
   gridcast::RankState state{{"step", step}, {"heat", heat}};
   if (which == "overlap") state.parts.emplace_back("first", heat[0]);
 
   const auto begin_timestep = [&] {
-    if (which == "requests")
+    if (which == "spare")
+      unused = world.shared_result<long>("unused " + std::to_string(step), step + 1);
+    if (which == "requests" || which == "spare")
       return step % 4 == 0 ? world.start_save(state).wait() : world.barrier();
     return which == "replayed" ? world.begin_timestep(state, gridcast::replayable)
                                : world.begin_timestep(state);
@@ -47,6 +53,12 @@ int main(int /*count*/, char** arguments) {
       if (step == 6 && world.rank() == 1 && is_first_time())
         std::raise(which == "stop" ? SIGUSR1 : SIGKILL);
       heat[0] += total.data()[0] + step;
+      if (which == "unwritten") {
+        gridcast::Request sum = world.start(
+            gridcast::Communicator::typed(gridcast::Collective::allreduce, heat, total));
+        outcome = world.save(state);
+        return sum.wait() ? outcome : gridcast::Outcome();
+      }
       outcome = world.allreduce(heat, total, gridcast::Op::sum);
       if (!outcome) return outcome;
     }

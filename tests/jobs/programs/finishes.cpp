@@ -15,6 +15,7 @@ int main(int /*count*/, char** arguments) {
   const std::string process = number != nullptr ? number : std::getenv("GRIDCAST_RANK");
   const bool is_victim = (victim == process || victim == "all") &&
                          std::filesystem::create_directory("struck-" + process);
+  if (is_victim && fate == "dies-in-exit") std::atexit([] { std::raise(SIGKILL); });
   gridcast::JoinOptions options;
   if (is_victim && fate.find(':') != std::string::npos) options.settings["strike"] = fate;
   gridcast::Communicator world = gridcast::join(options);

@@ -2,6 +2,7 @@
 // stops itself just before it writes the second.
 //
 // With the argument `lingers`, the job waits after the last step until the file `go` exists.
+// With a second one, the stopped process takes a second longer once it has woken.
 #include <unistd.h>
 
 #include <csignal>
@@ -21,6 +22,7 @@ int main(int count, char** /*arguments*/) {
       if (++step == 2 && world.rank() == 1 && std::filesystem::create_directory("has-stopped")) {
         std::cout << "process " << ::getpid() << " stops" << std::endl;
         std::raise(SIGSTOP);
+        std::this_thread::sleep_for(std::chrono::seconds(count > 2 ? 1 : 0));
       }
       std::ofstream("result-" + std::to_string(world.rank())) << step;
     }

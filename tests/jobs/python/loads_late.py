@@ -1,6 +1,8 @@
 """usage: loads_late.py CASE. Ranks load `physics.py` or `plugin.so` after join(), and sum its gain.
 
-In the cases `module` and `library`, the last rank replaces that file just before it loads it."""
+In the cases `module` and `library`, the last rank replaces that file just before it loads it. With `closed`, each
+closes that library again. With `rebuilt`, it is replaced once all have it, and before the last rank's next call."""
+import _ctypes
 import ctypes
 import importlib
 import os
@@ -15,8 +17,12 @@ sys.path.insert(0, ".")
 
 
 def gain() -> int:
-    if case == "library":
-        return int(ctypes.CDLL("./plugin.so").gain_of_library())
+    if case in ("library", "closed", "rebuilt"):
+        library = ctypes.CDLL("./plugin.so")
+        found = int(library.gain_of_library())
+        if case == "closed":
+            _ctypes.dlclose(library._handle)
+        return found
     return int(importlib.import_module("physics").GAIN)
 
 
@@ -30,6 +36,8 @@ with gridcast.join() as world:
         gain()
     for _ in range(20):  # So that a node's ranks have begun to meet.
         world.barrier()
-    if is_late and case in ("module", "library"):
-        os.replace("next-version", "plugin.so" if case == "library" else "physics.py")
+    if is_late and case == "rebuilt":
+        gain()
+    if is_late and case not in ("unchanged", "generated"):
+        os.replace("next-version", "physics.py" if case == "module" else "plugin.so")
     print(f"the sum is {world.allreduce(gain())}.", flush=True)

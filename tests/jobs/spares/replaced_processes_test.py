@@ -38,6 +38,12 @@ class AReplacedProcess(JobTest):
         self.assertIsNotNone(job.exit_code())
         self.assertEqual(self.results(), 4 * ["3"])
 
+    def test_that_hears_of_its_eviction_between_calls_comes_back_as_a_spare(self) -> None:
+        job = self.launch(*JOB, "--", self.program("writes_its_result"), "lingers", "dawdles")
+        job.must_say("all have written")
+        os.kill(int(re.findall(r"process (\d+) stops", job.output())[0]), signal.SIGCONT)
+        self.assertTrue(job.says("is being restarted as a spare"), job.output())
+
     @known_issue("lost data",
                  trigger="A process stands still until a spare has replaced it, and then wakes in mid-job.",
                  effect="It runs on until its next call, and can write over a result of its replacement's.",

@@ -115,6 +115,9 @@ class Call:
         for weak in (_open_calls if copies else _open_copies).copy():
             if (call := weak()) and any(
                     arrays.overlap(call.output, it) for it in (source, output)):
+                if (request := call.request()) and request._native.is_of_ended_life():
+                    call.let_go()
+                    continue
                 raise ValueError("a buffer overlaps the output of a request: wait for that first")
         self.in_place = copies and arrays.overlap(source, output)
         self.source, self.target, self.output = *buffers, output
@@ -127,7 +130,8 @@ class Call:
         if outcome or not self.in_place:
             self.output[...] = self.target
 
-    def stay_open(self):
+    def stay_open(self, request):
+        self.request = request
         _open_calls.add(weakref.ref(self, _open_calls.discard))
         if self.target is not self.output:
             _open_copies.add(weakref.ref(self, _open_copies.discard))
@@ -136,11 +140,15 @@ class Call:
         """Writes the output, if the library had only a copy of it."""
         if self.target is not self.output:
             self._write_output(outcome)
+        self.let_go()
+        return outcome
+
+    def let_go(self) -> None:
+        """Nothing more is written to the output."""
         self.target = self.output
         for calls in _open_calls, _open_copies:
             if calls:
                 calls.discard(weakref.ref(self))
-        return outcome
 
     def reduce_with(self, op):
         if self.element is Type.byte:

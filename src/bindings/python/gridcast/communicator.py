@@ -1,5 +1,6 @@
 """Communicators and their collectives."""
 import functools
+import gc
 import inspect
 import os
 import sys
@@ -56,7 +57,7 @@ class Request:
     def __init__(self, native, call, communicator):
         self._native, self._call, self._communicator = native, call, weakref.ref(communicator)
         self.sequence = native.sequence()
-        call.stay_open()
+        call.stay_open(weakref.ref(self))
 
     def wait(self):
         """Returns the Outcome, or raises a Failure. Other threads run meanwhile."""
@@ -420,6 +421,7 @@ class Communicator:
                 return result
             except RestoreNeeded:
                 states.part_again(state, places)
+            gc.collect()  # The failure may hold shared results in a cycle, and saves would take those.
 
     def reopen(self, name):
         """This rank's part of the latest split of a path, such as "rows/halo", or else None."""
