@@ -56,6 +56,7 @@ void DiskSteps::archive_if_due() noexcept {
                                     .rank = static_cast<std::uint64_t>(self_),
                                     .confirmed = *state_.record,
                                     .resumed_from = state_.resumed_from,
+                                    .last_request = all_.last_request,
                                     .most = std::max<std::size_t>(settings_.keep, 1),
                                     .interval = settings_.archive_interval,
                                     .now = all_.now};

@@ -66,6 +66,7 @@ struct DiskWork {
   struct Older {
     std::atomic<storage::UnixSeconds> kept_at = 0;      // Of the newest, or 0.
     std::atomic<storage::UnixSeconds> archived_at = 0;  // Likewise.
+    std::atomic<std::uint64_t> last_request = 0;        // As in Listing.
     std::optional<storage::Stamp> copied;  // As in ArchiveRound. Only its thread uses it.
   };
   const std::shared_ptr<Older> older = std::make_shared<Older>();

@@ -97,6 +97,7 @@ Request DiskSteps::poll(Patience patience) {
     mine.objects_to_archiving = objects_to_archiving();
     mine.now = storage::unix_seconds_now();
     mine.archived_at = state_.older->archived_at;
+    mine.last_request = state_.older->last_request;
     mine.resumed_from = state_.resumed_from;
     return maximum(std::as_bytes(std::span(&mine, 1)), std::as_writable_bytes(std::span(&all_, 1)));
   });

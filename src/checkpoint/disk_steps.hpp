@@ -103,6 +103,7 @@ class DiskSteps {
     std::uint64_t objects_to_archiving = 0;
     storage::UnixSeconds now = 0;  // So all go by one clock.
     storage::UnixSeconds archived_at = 0;
+    std::uint64_t last_request = 0;
     storage::Stamp resumed_from;  // Ranks that know it all have the same.
   };
   struct Survey;

@@ -191,9 +191,13 @@ void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet
   record.disk_sets.push_back(disks);
   begin(DiskPhase::recording,
         [path = settings_.folder, record, disk = state_.disk->name, on_record = settings_.on_record,
-         gather_votes = gathering_of_votes()] {
-          if (disk != 0) CheckpointFolder(path).write_record(record, disk);
-          if (disk != 0) on_record(record.stamp);
+         older = state_.older, gather_votes = gathering_of_votes()] {
+          if (disk != 0) {
+            const CheckpointFolder folder(path);
+            folder.write_record(record, disk);
+            on_record(record.stamp);
+            older->last_request = folder.list().last_request;
+          }
           gather_votes();
         });
 }

@@ -14,10 +14,11 @@ OpenStoredFile open_part(const ArchiveRound& round, const PartId& id) try {
   throw std::runtime_error(round.disk + "/" + round.part + " " + error.what());
 }
 
-// As after going back, or after a backup was put back.
+// As after a backup was put back, or after going back, if no attempt since has made a copy.
 bool has_run_left(const CheckpointDescription& archived, const ArchiveRound& round) {
-  return archived.checkpoint > round.resumed_from &&
-         archived.checkpoint.attempt != round.confirmed.stamp.attempt;
+  const Stamp& it = archived.checkpoint;
+  return it.attempt != round.confirmed.stamp.attempt && it != round.resumed_from &&
+         (it > round.resumed_from || it.attempt.number < round.last_request);
 }
 
 void take_part(const ArchiveRound& round, ArchiveReport& report) {

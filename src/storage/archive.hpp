@@ -26,15 +26,16 @@ struct ArchiveRound {
   std::string part = {};             // Its file within `disk`.
   std::optional<Stamp> copied = {};  // The checkpoint of its last round, if it copied its part.
   // The rest is the same on all ranks.
-  DiskRecord confirmed;  // Its stamp names the round.
-  Stamp resumed_from;    // The checkpoint with which this attempt began.
-  std::size_t most = 1;  // That the archive holds.
-  Duration interval{};   // It does nothing if the archive's last is younger.
+  DiskRecord confirmed;            // Its stamp names the round.
+  Stamp resumed_from;              // The checkpoint with which this attempt began.
+  std::uint64_t last_request = 0;  // As in Listing, on any rank's disk.
+  std::size_t most = 1;            // That the archive holds.
+  Duration interval{};             // It does nothing if the archive's last is younger.
   UnixSeconds now = 0;
 
   auto fields() {
-    return std::tie(disk, archive, rank, part, copied, confirmed, resumed_from, most, interval,
-                    now);
+    return std::tie(disk, archive, rank, part, copied, confirmed, resumed_from, last_request, most,
+                    interval, now);
   }
 };
 

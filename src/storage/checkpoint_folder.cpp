@@ -267,6 +267,8 @@ Listing CheckpointFolder::list() const {
     found.newest_record = std::max(found.newest_record, stamp_in(name, kRecord).value_or(Stamp()));
     found.is_founding =
         found.is_founding || (stamp_in(name, kTemporary) && name.ends_with(kFounding));
+    found.last_request =
+        std::max(found.last_request, stamp_in(name, kRequest).value_or(Stamp()).attempt.number);
     found.checkpoints += stamp_in(name, kCheckpoint) ? 1 : 0;
     found.newest_run_record =
         std::max(found.newest_run_record, stamp_in(name, kRunRecord).value_or(Stamp()));
@@ -644,6 +646,9 @@ void CheckpointFolder::write_request(std::uint64_t run, const AttemptId& command
   const Name request = name_of(kRequest, {command}) + '.' + name_of(kCheckpoint, checkpoint);
   with_room(files_, run, [&] { make_name(files_, request); });
   files_.sync();
+  for (const std::string& name : files_.names_in()) {
+    if (stamp_in(name, kRequest).value_or(Stamp{command}).attempt < command) files_.unlink(name);
+  }
   require_newest(run, command);
 }
 
@@ -743,8 +748,7 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
     }
   }
   for (const std::string& name : files_.names_in()) {
-    for (const std::string_view kind :
-         {kAnchor, kClaim, kRecord, kRequest, kCheckpoint, kTemporary}) {
+    for (const std::string_view kind : {kAnchor, kClaim, kRecord, kCheckpoint, kTemporary}) {
       const std::optional<Stamp> stamp = stamp_in(name, kind);
       const Stamp first_kept = kind == kClaim ? Stamp{confirmed.stamp.attempt} : confirmed.stamp;
       if (!stamp || *stamp >= first_kept) continue;

@@ -29,6 +29,7 @@ struct Listing {
   DiskName copy_of = 0;      // The disk from which it was copied, while it may answer for that.
   std::uint64_t merged = 0;  // As in FolderNames.
   bool is_founding = false;  // A job that began afresh has claimed it, and has confirmed no record.
+  std::uint64_t last_request = 0;  // The number of the last command to go back, however long ago.
   // Only examine() tells these three.
   bool is_copy = false;       // Its newest record was not written here.
   bool may_be_copy = false;   // That record cannot be read, so this is unknown.
@@ -39,7 +40,7 @@ struct Listing {
   bool operator==(const Listing&) const = default;
   auto fields() {
     return std::tie(disk, run, newest_claim, newest_record, checkpoints, newest_run_record, copy_of,
-                    merged, is_founding, is_copy, may_be_copy, holds_backup);
+                    merged, is_founding, is_copy, may_be_copy, holds_backup, last_request);
   }
 };
 

@@ -63,9 +63,19 @@ class Search {
       all.push_back(std::move(checkpoint));
     }
     order_the_archived(all);
-    // After going back, a run's newest is not its last.
-    std::ranges::stable_partition(all,
-                                  [](const auto& it) { return it.kinds.contains(Kind::newest); });
+    // After going back, a run's newest is not its last. But a disk may be stale, and then an
+    // archive or a copy has one that was written after its record.
+    std::map<std::uint64_t, Stamp> elsewhere;  // By run, the last.
+    for (const FoundCheckpoint& it : all) {
+      if (it.kinds.contains(Kind::archived) || it.kinds.contains(Kind::copied))
+        elsewhere.emplace(it.description.run, it.description.checkpoint);
+    }
+    std::ranges::stable_partition(all, [&](const FoundCheckpoint& it) {
+      const std::uint64_t run = it.description.run;
+      return newest_.contains(run) && elsewhere[run] > newest_.at(run).first
+                 ? it.description.checkpoint == elsewhere[run]
+                 : it.kinds.contains(Kind::newest);
+    });
     return all;
   }
 

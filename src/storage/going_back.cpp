@@ -23,14 +23,12 @@ std::optional<CheckpointDescription> description_on(const CheckpointFolder& disk
   return std::nullopt;
 }
 
-void request_going_back(const Stamp& checkpoint, const CheckpointFolder& disk, std::uint64_t run,
-                        const AttemptId& command) {
+void hold_source(const Stamp& checkpoint, const CheckpointFolder& disk, std::uint64_t run) {
   const OpenFolder& files = disk.files();
   const KeptCheckpoints kept(files, run);
   const Name folder = kept.folder_of(checkpoint);
   // Before any write, since one that lacks room removes the oldest that is not held.
   if (files.has(folder)) hold_checkpoint(files.path_of(folder));
-  disk.claim(run, command);
   if (const auto description = description_on(disk, checkpoint)) disk.keep(*description);
   // Another disk may describe what is only partial here.
   const Name parts = files.has(folder) ? folder : kept.partial_folder_of(checkpoint);
@@ -39,6 +37,23 @@ void request_going_back(const Stamp& checkpoint, const CheckpointFolder& disk, s
     with_room(files, run,
               [&] { link_parts(files, parts, CheckpointFolder::folder_of(checkpoint)); });
   }
+}
+
+void request_going_back(const Stamp& checkpoint, const CheckpointFolder& disk, std::uint64_t run,
+                        const AttemptId& command) {
+  const std::vector<DiskRecord> records = disk.read_records();
+  const bool is_read = !records.empty() && records.back().stamp == disk.list().newest_record;
+  if (is_read && !records.back().checkpoint) {
+    throw std::invalid_argument(
+        "--source: the run in " + disk.path().string() +
+        " has no checkpoint yet, and nothing was changed. To begin from an "
+        "archive or a copy, give its folder, and an empty --checkpoint-folder");
+  }
+  const bool is_newest = is_read && records.back().checkpoint == checkpoint;
+  // The first keeps the claim from taking its room, and the second is safe from an older attempt.
+  if (!is_newest) hold_source(checkpoint, disk, run);
+  disk.claim(run, command);
+  if (!is_newest) hold_source(checkpoint, disk, run);
   disk.write_request(run, command, checkpoint);
 }
 

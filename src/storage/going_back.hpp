@@ -32,8 +32,11 @@ std::vector<BackRequest> requests_on(const CheckpointFolder& disk);
 std::optional<CheckpointDescription> description_on(const CheckpointFolder& disk,
                                                     const Stamp& checkpoint);
 
-// On one of the run's own disks, which it claims for `command`. What that has of the checkpoint is
-// held, and put where ranks read it.
+// Holds what this disk has of the checkpoint, and puts that where ranks read it.
+void hold_source(const Stamp& checkpoint, const CheckpointFolder& disk, std::uint64_t run);
+// On one of the run's own disks, which it claims for `command`. Throws std::invalid_argument if the
+// run has no checkpoint yet. The disk's newest is held only once the run goes back to it, since its
+// name may just take a request back.
 void request_going_back(const Stamp& checkpoint, const CheckpointFolder& disk, std::uint64_t run,
                         const AttemptId& command);
 

@@ -352,6 +352,31 @@ TEST(AnArchive, TakesTheStateToWhichTheRunHasGoneBackAtOnce) {
   }
 }
 
+TEST(AnArchive, ThatMissedAGoingBackIsDueInTheNextJob) {
+  KeepingJob job;
+  job.settings.archive = job.archive();
+  job.save_each(1, 3);
+  job.go_back(with_mark(job.disks(), 1).name());
+  job.settings.archive.clear();
+  job.save_each(4, 4);
+  job.settings.archive = job.archive();
+  job.settings.archive_interval = 1h;
+  job.save_each(5, 5);
+  job.save_each(6, 6);
+  EXPECT_THAT(marks_in({job.archive()}, Kind::archived), ElementsAre(4, 3));
+}
+
+TEST(AnArchive, IsChosenBeforeTheNewestOfADiskThatIsStale) {
+  KeepingJob job;
+  job.disk_of_row = {0, 0, 0};
+  job.settings.archive = job.archive();
+  job.save_each(1, 1);
+  fs::copy(job.disk(0), job.root / "stale", fs::copy_options::recursive);
+  job.save_each(2, 3);
+  const std::vector<fs::path> sources = {job.root / "stale", job.archive()};
+  EXPECT_EQ(mark_of(sources, storage::choose_checkpoint(sources)), 3);
+}
+
 TEST(AnArchive, ThatHangsAndThenFailsDelaysNoSaveAndIsReported) {
   KeepingJob job;
   job.settings.archive = job.archive();

@@ -33,6 +33,23 @@ bool describes_better(const DiskReport& one, const DiskReport& other) {
          std::tuple(other.listing.newest_run_record, other.command != 0, !other.is_provisional);
 }
 
+// A command to go back also records the run anew on its disk. If the run has gone past the request
+// (storage/going_back.hpp), that record must neither end an attempt nor reopen the run.
+bool are_requests_passed(const std::vector<LauncherStatus>& statuses, std::uint64_t run) {
+  storage::Stamp newest;
+  storage::Stamp newest_asked;
+  std::size_t asked = 0;
+  for (const LauncherStatus& status : statuses) {
+    const DiskReport& disk = status.named.disk;
+    if (disk.listing.run != run) continue;
+    newest = std::max(newest, disk.listing.newest_record);
+    if (disk.requests.empty()) continue;
+    newest_asked = std::max(newest_asked, disk.listing.newest_record);
+    ++asked;
+  }
+  return newest_asked < newest && 2 * asked <= statuses.size();
+}
+
 // Standbys may have taken the places of the only machines that have the record.
 std::string others_that_may_have_record(const HeldPlace& launcher) {
   return launcher.standby ? first_few(launcher.standby->may_have_record()) : "";
@@ -81,6 +98,7 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
   survey.is_own_run =
       own_.disk.listing.run == survey.run ||
       (hold_no_second_run(disks) && (!standby || hold_no_second_run(standby->places().disks())));
+  const bool are_passed = are_requests_passed(statuses, survey.run);
   bool all_have_come = true;
   std::uint64_t last_fruitful = 0;
   std::uint64_t early_failures = 0;
@@ -91,7 +109,8 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
     if (first_beats_[at] == 0) first_beats_[at] = status.beat;
     if (disk.listing.run != 0 && disk.listing.run != survey.run) continue;
     if (remembers_another_run(launcher_, status)) continue;
-    if (describes_better(disk, survey.described)) survey.described = disk;
+    if (describes_better(disk, survey.described) && (disk.requests.empty() || !are_passed))
+      survey.described = disk;
     survey.newest_claim = std::max(survey.newest_claim, disk.listing.newest_claim);
     last_fruitful = std::max(last_fruitful, disk.last_fruitful);
     early_failures = std::max(early_failures, status.named.early_failures);
@@ -441,8 +460,10 @@ bool AttemptGathering::change_voters(const std::vector<bool>& claimed) {
   storage::DiskRecord next = *offer.record;
   next.stamp = {.attempt = offer.attempt, .call = records_begun_};
   next.disk_sets = change_->steps[records_begun_++];
-  launcher_.use_disk(
-      {.kind = Task::record_voters, .record = next, .disk = disk_.view().report.listing.disk});
+  launcher_.use_disk({.kind = Task::record_voters,
+                      .record = next,
+                      .disk = disk_.view().report.listing.disk,
+                      .goes_back = offer.goes_back});
   return false;
 }
 
@@ -468,11 +489,15 @@ StartVerdict AttemptGathering::claim() {
 
   std::vector<bool> claimed;
   DiskReport described;
+  const bool are_passed = are_requests_passed(launcher_.statuses(), offer.run);
   for (const LauncherStatus& status : launcher_.statuses()) {
     own_.is_won = own_.is_won || status.named.is_won;
     claimed.push_back(status.named.has_claimed);
-    if (claimed.back() && describes_better(status.named.disk, described))
-      described = status.named.disk;
+    const DiskReport& disk = status.named.disk;
+    if (claimed.back() && describes_better(disk, described) &&
+        (disk.requests.empty() || !are_passed)) {
+      described = disk;
+    }
   }
   if (!launcher_.gossip.came_back() && find_pause(launcher_)) return waiting;
   if (!own_.is_won &&

@@ -37,6 +37,7 @@ struct DiskTask {
   bool is_provisional = false;
   storage::DiskRecord record = {};
   storage::DiskName disk = 0;
+  bool goes_back = false;  // To the checkpoint of `record`, which is then held.
   std::set<std::uint64_t> lives = {};
   // No run has begun. So parts are listed, and a probe writes only to a folder that has a run.
   bool is_before_run = false;

@@ -35,6 +35,7 @@ void require_room(const CheckpointFolder& folder, std::optional<std::uintmax_t>&
 
 void write(const DiskTask& task, const CheckpointFolder& folder) {
   const storage::RunRecord& run = task.run_record;
+  if (task.goes_back) storage::hold_source(task.record.checkpoint.value(), folder, task.record.run);
   if (task.kind == Kind::record_voters) return folder.write_record(task.record, task.disk);
   if (task.kind == Kind::record_pause)
     return folder.write_pause(run.run, run.stamp.attempt, task.lives);

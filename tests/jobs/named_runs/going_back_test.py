@@ -36,6 +36,7 @@ class ARequestToGoBack(OlderCheckpointsTest):
         self.forget(name, 0)
         self.go_back(name)
         self.assert_resumes_from(step)
+        self.assertEqual(self.listed("held", self.disk(1)), [(name, step)])
 
     def test_that_one_disk_took_while_the_run_went_on_is_void(self) -> None:
         name, _ = self.leave_machine_1_behind()
@@ -45,6 +46,26 @@ class ARequestToGoBack(OlderCheckpointsTest):
         self.resume()
         self.assert_goes_on()
         self.assertIn(f"request to go back to {name} is void", self.running[1].output())
+
+    def test_that_is_void_does_not_end_the_live_run_as_its_machine_returns(self) -> None:
+        self.go_back(self.leave_machine_1_behind()[0], 1)
+        self.assert_goes_on()
+        self.resume([1])
+        self.assert_says(1, "is void")
+        self.assert_goes_on()
+        self.finish()
+
+    def test_that_is_void_does_not_reopen_a_finished_run(self) -> None:
+        self.go_back(self.leave_machine_1_behind()[0], 1)
+        self.assert_goes_on()
+        self.finish()
+        self.resume()
+        self.assert_starts_nothing(0, "has finished")
+
+    def test_is_refused_before_the_runs_first_checkpoint(self) -> None:
+        self.create(3)
+        command = self.command("create", 0, "--from-checkpoint", "--source", "checkpoint-1-0000000000000001-1")
+        self.assertIn("no checkpoint yet", self.assertEnds(command, 2))
 
     def test_takes_the_name_that_was_given_last_though_a_disk_lacks_it(self) -> None:
         _, (first_choice, _), (name, step), *_ = self.paused_with_older_ones()
@@ -72,6 +93,7 @@ class ARequestToGoBack(OlderCheckpointsTest):
         self.assert_is_refused(f"To go on from the newest, that name is {newest}")
         self.go_back(newest)
         self.assert_resumes_from(step)
+        self.assertNotIn((newest, step), self.listed("held"))
 
     def test_to_a_name_that_no_disk_has_is_refused(self) -> None:
         self.paused_with_older_ones()
