@@ -19,6 +19,8 @@ The second reads the disk each second, and is used only where the silent machine
 ## What went wrong
 
 - News that had waited in a socket during a freeze looked fresh. The model has that as a planted bug.
+- An independent check ran the model under `timeout`, which makes a process group of its own, and the woken rank wrote again. The launcher now looks for its ranks' descendants' groups twice a second.
+  A group that is younger than that at the freeze, or whose parent has already gone, is still missed. The real test now uses `setsid`.
 - At first every attempt waited 7 s if any machine was no founder, and so after each crash in a run with a standby. Founders now skip the wait if all machines that had ranks are among them.
 
 ## What it cannot do

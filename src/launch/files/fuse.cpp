@@ -12,6 +12,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "launch/process/child.hpp"
 #include "os/unavailable.hpp"
 
 namespace gridcast::launch {
@@ -70,25 +71,50 @@ Fuse::Fuse(Time deadline) {
 
 Fuse::~Fuse() {
   // A child that has yet to call exec() may share these files, and so keep them open.
-  for (const os::Descriptor& tie : ties_) ::fcntl(tie.get(), F_SETFL, 0);
+  for (const auto& [group, tie] : ties_) ::fcntl(tie.get(), F_SETFL, 0);
   ::kill(child_, SIGKILL);
   while (::waitpid(child_, nullptr, 0) < 0 && errno == EINTR) {
   }
 }
 
-void Fuse::put_off_until(Time deadline) const {
+void Fuse::put_off_until(Time deadline) {
   const itimerspec time = since_boot(deadline);
   ::send(to_child_.get(), &time, sizeof time, MSG_NOSIGNAL | MSG_DONTWAIT);
+  if (const Time now = std::chrono::steady_clock::now(); now >= next_search_) {
+    next_search_ = now + std::chrono::milliseconds(500);
+    tie_descendants();
+  }
 }
 
-void Fuse::tie(int group) {
+void Fuse::tie(int group) { require(try_to_tie(group)); }
+
+bool Fuse::try_to_tie(int group) {
   const std::string name = fmt::format("/proc/self/fd/{}", pipe_.get());
-  const int end = ties_.emplace_back(::open(name.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)).get();
-  const bool is_tied = end >= 0 && ::fcntl(end, F_SETOWN, -group) == 0 &&
-                       ::fcntl(end, F_SETSIG, SIGKILL) == 0 && ::fcntl(end, F_SETFL, O_ASYNC) == 0;
-  require(is_tied);
+  os::Descriptor end(::open(name.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!end || ::fcntl(end.get(), F_SETOWN, -group) != 0 ||
+      ::fcntl(end.get(), F_SETSIG, SIGKILL) != 0 || ::fcntl(end.get(), F_SETFL, O_ASYNC) != 0) {
+    return false;
+  }
+  ties_.insert_or_assign(group, std::move(end));
   pollfd hang_up{.fd = pipe_.get()};
   if (::poll(&hang_up, 1, 0) > 0) ::kill(-group, SIGKILL);
+  return true;
+}
+
+// One that cannot be tied has ended meanwhile, or is tried again next time.
+void Fuse::tie_descendants() {
+  std::erase_if(ties_, [](const auto& it) { return ::kill(-it.first, 0) != 0 && errno == ESRCH; });
+  std::vector<int> parents = children_of(::getpid());
+  std::erase_if(parents, [this](int child) { return !ties_.contains(child); });
+  while (!parents.empty()) {
+    const std::vector<int> children = children_of(parents.back());
+    parents.pop_back();
+    for (const int child : children) {
+      parents.push_back(child);
+      const int group = ::getpgid(child);
+      if (group > 0 && group != ::getpgrp() && !ties_.contains(group)) try_to_tie(group);
+    }
+  }
 }
 
 }  // namespace gridcast::launch

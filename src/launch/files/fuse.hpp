@@ -5,7 +5,7 @@
 // the writer has gone. The timer's clock goes on while the machine is suspended.
 #pragma once
 
-#include <vector>
+#include <map>
 
 #include "base/time.hpp"
 #include "os/descriptor.hpp"
@@ -19,13 +19,19 @@ class Fuse {
   Fuse& operator=(const Fuse&) = delete;
   ~Fuse();  // It kills no group.
 
-  void put_off_until(Time deadline) const;  // In vain, once the last has passed.
-  void tie(int group);
+  // In vain, once the last has passed. Twice a second it also ties the groups that the leaders'
+  // descendants have made, as `timeout` and `setsid` do.
+  void put_off_until(Time deadline);
+  void tie(int group);  // Its leader is a child of this process.
 
  private:
+  bool try_to_tie(int group);
+  void tie_descendants();
+
   os::Descriptor to_child_;
   os::Descriptor pipe_;
-  std::vector<os::Descriptor> ties_;
+  std::map<int, os::Descriptor> ties_;  // By group.
+  Time next_search_;
   int child_ = 0;
 };
 

@@ -115,18 +115,6 @@ bool open_terminal(int (&ends)[2]) {
   ::_exit(kCannotExecute);
 }
 
-// The kernel lists a child under the thread that started it.
-std::vector<int> children_of(int pid) {
-  std::vector<int> all;
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
-       thread != end; thread.increment(error)) {
-    std::ifstream children(thread->path() / "children");
-    for (int child = 0; children >> child;) all.push_back(child);
-  }
-  return all;
-}
-
 // As a wrapper script may. One that a tracer holds has a small `t`.
 bool has_stopped_descendant(int pid) {
   for (std::vector parents{pid}; !parents.empty();) {
@@ -143,6 +131,18 @@ bool has_stopped_descendant(int pid) {
 }
 
 }  // namespace
+
+// The kernel lists a child under the thread that started it.
+std::vector<int> children_of(int pid) {
+  std::vector<int> all;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
+       thread != end; thread.increment(error)) {
+    std::ifstream children(thread->path() / "children");
+    for (int child = 0; children >> child;) all.push_back(child);
+  }
+  return all;
+}
 
 bool ignores_hangups() {
   struct sigaction action {};

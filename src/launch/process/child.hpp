@@ -31,6 +31,8 @@ struct CommandLine {
 // As a shell would. Throws std::invalid_argument.
 std::string find_program(const std::string& name);
 
+std::vector<int> children_of(int pid);
+
 // Whether this process does, as under nohup. Its children then do too.
 bool ignores_hangups();
 

@@ -227,9 +227,10 @@ class ANamedMpiRun(MpiTest):
 
     def test_has_no_process_of_a_frozen_machines_ranks_left_when_its_next_attempt_begins(self) -> None:
         self.model, model = Path("sh"), self.model
-        self.create(3, "--spares", "row", words=["-c", '"$0"; :', str(model)])
+        self.create(3, "--spares", "row", words=["-c", 'setsid "$0"; :', str(model)])
         self.resume(range(3))
-        self.assert_gains_steps()
+        for _ in range(4):  # The launcher looks for new process groups twice a second.
+            self.assert_gains_steps()
         frozen = [self.running[1].popen.pid]
         for process in frozen:
             frozen += map(int, Path(f"/proc/{process}/task/{process}/children").read_text().split())
