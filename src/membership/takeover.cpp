@@ -72,6 +72,19 @@ std::set<NodeId> live_ones(std::set<NodeId> nodes, const Map& map) {
   return nodes;
 }
 
+Holders::Moves for_successors(std::vector<NodeId> orphans, const std::set<NodeId>& idle,
+                              const HeardSince& heard_since, const CostOfMoving& cost_of_moving) {
+  Holders::Moves given;
+  for (const auto& [node, since] : heard_since) {
+    if (since != kIsSuccessor || orphans.empty() || !idle.contains(node)) continue;
+    const auto cost = [&, to = node](NodeId home) { return cost_of_moving(home, to); };
+    const NodeId home = std::ranges::min(orphans, {}, cost);
+    given[home] = node;
+    std::erase(orphans, home);
+  }
+  return given;
+}
+
 // Leaves the `needed` nodes that have listened longest, and all that have as long as one of those.
 void keep_best_listeners(std::set<NodeId>& free, std::size_t needed, const HeardSince& heard_since,
                          const Map& map) {
@@ -166,12 +179,7 @@ void give_out_ranks(Decision& decision, const Map& last, const Placement& placem
   };
   settle_as_given(seats);
   for (const auto& [home, spare] : seats) free.insert(home);
-  for (const auto& [node, since] : heard_since) {
-    if (since != kIsSuccessor || orphans.empty() || !free.contains(node) || !is_live(node))
-      continue;
-    const auto cost = [&, to = node](NodeId home) { return cost_of_moving(home, to); };
-    settle_as_given({{std::ranges::min(orphans, {}, cost), node}});
-  }
+  settle_as_given(for_successors(orphans, live_ones(free, next), heard_since, cost_of_moving));
   keep_best_listeners(free, orphans.size(), heard_since, next);
   settle(offer([&](NodeId home, NodeId node) { return node == home && is_live(node); }));
   const std::size_t idle = live_ones(free, next).size();

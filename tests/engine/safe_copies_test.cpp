@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 sim::Setup with_spares(Shape shape, const std::vector<std::size_t>& spares) {
   sim::Setup setup{.first_map = Map(shape), .keeps_checkpoints = true};
   std::vector<NodeId> nodes;
+  nodes.reserve(spares.size());
   for (const std::size_t spare : spares) nodes.push_back(node_id(spare));
   setup.first_map.set_holders(Holders(nodes));
   setup.timeouts.isolation = 60s;
@@ -198,8 +199,8 @@ TEST(AMove, OnAMeshOutlivesARackAndTheLossOfASecondPartnersSide) {
   };
   for (const auto& [shape, rack, mover] :
        {Case{{5, 6, false}, {3, 4}, 18}, Case{{6, 6, false}, {4, 4}, 32}}) {
-    std::vector<std::size_t> spares;
-    for (int row = 0; row < shape.rows; ++row) spares.push_back(index(shape.node(row, 5)));
+    std::vector<std::size_t> spares(shape.rows);
+    for (int row = 0; row < shape.rows; ++row) spares[row] = index(shape.node(row, 5));
     const sim::Setup setup = with_spares(shape, spares);
     Job job(setup);
     job.racks = Placement::blocks(shape, rack.first, rack.second);
