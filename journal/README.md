@@ -229,6 +229,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A check of digests, bundles and moves](measurements/a-check-of-digests-bundles-and-moves.md)
 - [Verdicts on the promises, after the rules were rebuilt](measurements/verdicts-on-the-rules.md)
 - [Verdicts on the known issues of calls, messages and requests](measurements/verdicts-on-known-messages.md)
+- [Verdicts on the known limits of replays and of copies in memory](measurements/verdicts-on-known-copies.md)
 - [Verdicts on replay and messages](measurements/verdicts-on-replay-and-messages.md)
 - [Verdicts on replayed batches and shared buffers](measurements/verdicts-on-replayed-batches-and-shared-buffers.md)
 - [Verdicts on known issues of states, loaded code and launching](measurements/verdicts-on-known-states-and-launching.md)

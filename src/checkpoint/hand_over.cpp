@@ -130,7 +130,7 @@ void CheckpointSteps::plan_moves(const std::vector<Petition>& petitions,
   FailureDomains domains = store_.domains(*era_);
   domains.dead = map.dead_nodes();
   domains.cuts = map.cuts();
-  const Move move = choose_move(map, ranks, domains, petitions, keepers(), known.listeners);
+  const SafeMove move = choose_move(map, ranks, domains, petitions, keepers(), known.listeners);
   for (const NodeId node : move.movers) {
     HomeInMove& home = homes[ranks.holders().number_of(ranks.holders().home_held_by(node).value())];
     home.moves = 1;

@@ -79,7 +79,7 @@ void Session::note_for_replay(engine::Finished& finished) {
   if (hold_.is_ahead && pending->status == world_ && finished.error == Error::none &&
       pending->style == CallStyle::blocking && !pending->report.is_provisional()) {
     hold_.is_ahead = false;
-    tell_operator(engine::Lead{});
+    tell_operator(engine::Ahead{});
   }
   if (pending->status == world_ || finished.communicator == engine::CommunicatorId::side)
     replay_.on_finished(*pending, finished);
@@ -167,7 +167,7 @@ void Session::advance_replay(Lock& lock) noexcept {
   if (!goes_on) hold_.next = side ? Hold::Next::caught_up : Hold::Next::nothing;
   if (!goes_on && !side && !hold_.is_newcomer && (open_requests_ > 0 || world_->batch)) {
     hold_.is_ahead = true;
-    tell_operator(engine::Lead{true});
+    tell_operator(engine::Ahead{true});
   }
   hold_.is_advancing = true;
   lock.unlock();

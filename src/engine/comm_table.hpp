@@ -67,7 +67,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void withdraw(Slot slot);
   void end_redo(Slot slot, const Redone& redone);
   void restore_names(Slot slot);
-  void note_lead(Slot slot, const Lead& lead);
+  void note_lead(Slot slot, const Ahead& lead);
   void on_packet(fabric::Packet&& packet);
   Needs advance();
 

@@ -100,7 +100,7 @@ void CommTable::free_world() {
   let_clocks_run();
 }
 
-void CommTable::note_lead(Slot slot, const Lead& lead) {
+void CommTable::note_lead(Slot slot, const Ahead& lead) {
   if (lead.is_ahead && context_.holds_world) ahead_.insert(slot);
   if (!lead.is_ahead && ahead_.erase(slot) > 0 && ahead_.empty() && !context_.holds_world)
     let_clocks_run();

@@ -332,7 +332,7 @@ struct RestoreNames {
 };
 
 // The rank has, or no longer has, a lead over a newcomer. See replay.hpp.
-struct Lead {
+struct Ahead {
   bool is_ahead = false;
   auto fields() { return std::tie(is_ahead); }
 };
@@ -379,7 +379,7 @@ struct LoadedFiles {
 using Command =
     std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met, OfferToLeave,
                  RequestWait, MessageWaits, DigestKeepers, GoBack, Withdraw, Redone, RestoreNames,
-                 Lead, Post, ReplayOutlook, TimestepBegun, LoadedFiles>;
+                 Ahead, Post, ReplayOutlook, TimestepBegun, LoadedFiles>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

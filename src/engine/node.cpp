@@ -338,7 +338,7 @@ void Node::Parts::obey(Slot slot, Command&& command) {
     mail_.on_restore(slot);
     return comms_.restore_names(slot);
   }
-  if (const auto* lead = std::get_if<Lead>(&command)) return comms_.note_lead(slot, *lead);
+  if (const auto* lead = std::get_if<Ahead>(&command)) return comms_.note_lead(slot, *lead);
   on_ask(slot, std::get<NodeRequest>(command));
 }
 

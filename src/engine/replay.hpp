@@ -13,7 +13,7 @@
 //   frees_world      the side call whose success ends the replay
 //   is_redo          a side call that takes its old place in the world's open batch
 //   Redone           the rank's own calls of that batch may begin
-//   Lead             a rank is ahead of the newcomer, or is in step with it again
+//   Ahead            a rank is ahead of the newcomer, or is in step with it again
 //   GoBack           a rank asks for the era's end, since the replay cannot be proved right
 //   HoldEnded        the node has been left out meanwhile
 //

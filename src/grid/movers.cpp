@@ -169,9 +169,9 @@ std::optional<NodeId> choose_successor(const RankTable& ranks, const Risks& risk
 
 }  // namespace
 
-std::optional<Move> make_safe(const RankTable& ranks, const FailureDomains& domains,
-                              const Keepers& keepers, std::vector<NodeId> movers,
-                              std::span<const NodeId> listeners) {
+std::optional<SafeMove> make_safe(const RankTable& ranks, const FailureDomains& domains,
+                                  const Keepers& keepers, std::vector<NodeId> movers,
+                                  std::span<const NodeId> listeners) {
   const auto goes = [&](NodeId node) { return std::ranges::binary_search(movers, node); };
   const auto moves = [&](Rank rank) { return goes(ranks.holder(rank)); };
   const Risks risks(ranks, domains, movers);
@@ -230,16 +230,16 @@ std::optional<Move> make_safe(const RankTable& ranks, const FailureDomains& doma
     for (Whereabouts& image : at_risk) add(image, best_for(image));
     std::erase_if(at_risk, [&](const Whereabouts& image) { return !image.is_at_risk(risks); });
   }
-  return Move{std::move(movers), std::move(copies), successor};
+  return SafeMove{std::move(movers), std::move(copies), successor};
 }
 
-Move choose_move(const Map& map, const RankTable& ranks, const FailureDomains& domains,
-                 std::vector<Petition> petitions, const Keepers& keepers,
-                 std::span<const NodeId> listeners) {
+SafeMove choose_move(const Map& map, const RankTable& ranks, const FailureDomains& domains,
+                     std::vector<Petition> petitions, const Keepers& keepers,
+                     std::span<const NodeId> listeners) {
   for (std::size_t most = SIZE_MAX;;) {
     const std::vector<NodeId> movers = choose_movers(map, ranks, petitions, keepers.partners, most);
     if (movers.empty()) return {};
-    if (std::optional<Move> move = make_safe(ranks, domains, keepers, movers, listeners))
+    if (std::optional<SafeMove> move = make_safe(ranks, domains, keepers, movers, listeners))
       return std::move(*move);
     most = std::max<std::size_t>(movers.size() / 2, 1);
     if (movers.size() == 1) petitions[ranks.rank_of({movers.front(), 0}).value()].wish = Wish::stay;

@@ -44,7 +44,7 @@ struct ThirdCopy {
 
 inline constexpr std::size_t kMostStandIns = 3;  // Of one image.
 
-struct Move {
+struct SafeMove {
   std::vector<NodeId> movers;  // Ascending.
   // One for each image that a mover holds, or that one loss could take once the movers have gone,
   // as when they open a torus. Its stand-in is the nearest node that stays and that no loss takes
@@ -57,9 +57,9 @@ struct Move {
 
 // Nothing unless every image stays on two nodes, which no more losses take than took its holders
 // before. Only `listeners` can be successors.
-std::optional<Move> make_safe(const RankTable& ranks, const FailureDomains& domains,
-                              const Keepers& keepers, std::vector<NodeId> movers,
-                              std::span<const NodeId> listeners);
+std::optional<SafeMove> make_safe(const RankTable& ranks, const FailureDomains& domains,
+                                  const Keepers& keepers, std::vector<NodeId> movers,
+                                  std::span<const NodeId> listeners);
 
 // `petitions` are by rank, and a node's wish is that of its first. Those that retire come first.
 // The rest wait for a later save if they would
@@ -68,9 +68,9 @@ std::optional<Move> make_safe(const RankTable& ranks, const FailureDomains& doma
 // - part the map, or make the movers over a quarter of it,
 // - take both copies of an image away, or
 // - leave any image less safe than it was.
-Move choose_move(const Map& map, const RankTable& ranks, const FailureDomains& domains,
-                 std::vector<Petition> petitions, const Keepers& keepers,
-                 std::span<const NodeId> listeners);
+SafeMove choose_move(const Map& map, const RankTable& ranks, const FailureDomains& domains,
+                     std::vector<Petition> petitions, const Keepers& keepers,
+                     std::span<const NodeId> listeners);
 
 // While some ranks have no holder, an image that only one rank has left goes to a stand-in, chosen
 // likewise. `lone` has those images with their holders.

@@ -14,7 +14,7 @@ TEST(StandIns, AreNotRankZeroWhileAnotherIsAsSafe) {
     std::vector<ThirdCopy> copies = choose_stand_ins_for_partners(
         ranks, overlap, partners, std::array{rank}, std::vector<bool>(ranks.size()));
     ASSERT_EQ(copies.size(), 1U);
-    const Move move = make_safe(ranks, {}, {partners}, {ranks.holder(rank)}, {}).value();
+    const SafeMove move = make_safe(ranks, {}, {partners}, {ranks.holder(rank)}, {}).value();
     for (const ThirdCopy& copy : move.copies) copies.push_back(copy);
     for (const ThirdCopy& copy : copies) EXPECT_NE(copy.to, 0) << rank;
   }
