@@ -28,6 +28,7 @@ LinkWatch::LinkWatch(const Map& map, NodeId self, Direction direction, const Tim
       prober_(map, self, direction, router),
       silence_(prober_, timeouts),
       full_size_(prober_, timeouts),
+      clog_(timeouts),
       rate_(prober_, timeouts, port, penalty_),
       session_(nonce >> 1U | 1U) {
   begin_link_session();
@@ -255,9 +256,7 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
   // seconds of padding or probes.
   if (hello.hears == Hello::Hears::all_in_order && up()) last_excused_ = now;
   // If someone on the path has taken bytes out of that packet, only hellos are making them up.
-  const bool sends_rest =
-      hello.hears == Hello::Hears::part_of_a_packet &&
-      prober_.router().wire().unacknowledged_bytes_on(prober_.link()) > kFewHellos;
+  const bool sends_rest = hello.hears == Hello::Hears::part_of_a_packet && backlog() > kFewHellos;
   if (sends_rest && up()) last_excused_ = now;
   // A link that is backed up gets few hellos, so the neighbour often misses one.
   const bool misses_only_hellos =
@@ -340,21 +339,27 @@ void LinkWatch::confirm_crossing(std::size_t bytes) {
 
 void LinkWatch::on_pong(const Pong& pong, Time now) {
   prober_.on_pong(pong);
+  const Share share_before = rate_.share();
   if (up()) rate_.on_pong(pong, now);
   if (pong.ping.way == Ping::Way::over) {
     port_.on_answer(prober_.link(), pong, now);
     return full_size_.on_pong(pong, now);
   }
-  if (silence_.on_pong_around(pong, now) || is_clogged()) give_up(now);
+  if (silence_.on_pong_around(pong, now)) return give_up(now);
+  if (!seems_clogged()) return clog_.cancel();
+  const bool is_just_measured = rate_.share() < share_before;
+  if (is_just_measured || clog_.on_pong(pong, backlog(), now)) give_up(now);
+}
+
+std::size_t LinkWatch::backlog() {
+  return prober_.router().wire().unacknowledged_bytes_on(prober_.link());
 }
 
 // Nothing can be taken back from a real link's queue, and the recovery that is to go round the link
-// would wait behind all of it. The measured rate may be a little under the true one.
-bool LinkWatch::is_clogged() {
-  if (!up() || rate_.health() != LinkHealth::slow) return false;
-  const std::size_t bytes = prober_.router().wire().unacknowledged_bytes_on(prober_.link());
-  return !prober_.router().emulated() &&
-         kNearlyAll * rate_of(bytes, timeouts_.suspicion) > rate_.bytes_per_second();
+// would wait behind all of it.
+bool LinkWatch::seems_clogged() {
+  return up() && rate_.health() == LinkHealth::slow && !prober_.router().emulated() &&
+         clog_.is_too_long(backlog(), rate_.bytes_per_second());
 }
 
 void LinkWatch::give_up(Time now) {
@@ -397,6 +402,7 @@ void LinkWatch::on_heartbeat(bool is_last_link, Time now) {
   if (state_ == LinkState::on_probation && now >= trusted_at_ && !flaps_ && full_size_.is_proven())
     state_ = LinkState::up;
   if (up()) rate_.on_heartbeat(now);
+  if (!seems_clogged()) clog_.cancel();
   // Hellos alone would fill a port that crawls, and the neighbour has those before still to hear.
   const bool is_backed_up = prober_.router().is_backed_up(prober_.link());
   if (is_backed_up && now - said_hello_at_ < timeouts_.suspicion / 3) return;
@@ -497,6 +503,7 @@ void LinkWatch::go_down(Time now, Fault fault) {
   state_ = LinkState::down;
   news_.changed = news_.fell = true;
   rate_.cancel_tests();
+  clog_.cancel();
   penalty_.relapse(Timers::kFirstBackOff, now);
   hold_.on_fall(
       {.is_links_fault = fault == Fault::of_link || flaps_,

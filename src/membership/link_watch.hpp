@@ -24,6 +24,7 @@
 // has crossed it (see FullSizeTest), unless one end must hear that a map has left it out.
 #pragma once
 
+#include "membership/clog_test.hpp"
 #include "membership/full_size_test.hpp"
 #include "membership/hold_down.hpp"
 #include "membership/messages.hpp"
@@ -157,7 +158,8 @@ class LinkWatch {
   Hello::Stance stance() const;
   void send_keepalive();
   void on_pong(const Pong& pong, Time now);
-  bool is_clogged();
+  std::size_t backlog();  // In bytes, out of sight.
+  bool seems_clogged();
   void give_up(Time now);
   void note_loss(Time now);
 
@@ -177,6 +179,7 @@ class LinkWatch {
   OwnPauses own_pauses_;
   SilenceTest silence_;
   FullSizeTest full_size_;
+  ClogTest clog_;
   RateWatch rate_;
 
   LinkState state_ = LinkState::down;  // Never `held` or `silent`: see state().

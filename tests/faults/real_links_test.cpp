@@ -109,6 +109,36 @@ TEST(RealLinks, KeepTheirShareUntilTheyCanCarryMore) {
   EXPECT_GT(run.maps.at(Epoch{3}), 9s);
 }
 
+// A link is found to carry 100 kB/s. It then gets this share of 1 MB/s, and a message of 500 kB.
+bool is_dropped_under_a_later_message(double later_share) {
+  LongSums run({.speed = {.bytes_per_second = 1e6}, .emulated = false, .elements = 1 << 17});
+  bool is_dropped = false;
+  run.simulation.observe([&](NodeId /*node*/, const Event& event) {
+    is_dropped |= event.kind == EventKind::link_down;
+  });
+  run.at(100ms, [&] { run.simulation.slow(link(5, 6), 0.1); });
+  run.run([&](Communicator& world, sim::Process& /*process*/) {
+    run.sum(world);
+    std::vector<char> message(500'000);
+    if (world.rank() == 5) {
+      EXPECT_EQ(run.rates.back(), "link 5-6 at 10%");
+      EXPECT_FALSE(is_dropped);
+      run.simulation.slow(link(5, 6), later_share);
+      EXPECT_TRUE(world.send(std::span(message), 6));
+    } else if (world.rank() == 6) {
+      EXPECT_TRUE(world.receive(std::span(message), 5));
+    }
+    EXPECT_TRUE(world.barrier());
+  });
+  return is_dropped;
+}
+
+TEST(RealLinks, AreGivenUpForABacklogOnlyAtTheirPresentRate) {
+  EXPECT_TRUE(is_dropped_under_a_later_message(0.1));
+  for (const double share : {0.2, 0.3, 0.4})
+    EXPECT_FALSE(is_dropped_under_a_later_message(share)) << share;
+}
+
 // A window of data takes longer than the suspicion timeout, and acknowledgements wait behind it.
 TEST(RealLinks, ThatCrawlLoseNoNodeWhileDataStillComes) {
   const SumJob job{.shape = {1, 3, false},
