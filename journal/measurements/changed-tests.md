@@ -349,3 +349,26 @@ The checker made these changes, so nobody else has judged them. Each restores wh
 
 **Still looser.** The audit's families that draw `auto` or `tcp` now try TCP without emulation in only about a third to a half of those jobs, and shared memory in the rest.
 Its ledgers on one machine, and the other tests of `tests/jobs` that turn emulation off under a lone launcher, try only shared memory. All that the section above lists as looser remains so.
+
+## Verdicts on the changes after `601d2a44`
+
+An independent check, which wrote none of the changes, read each difference up to `5f360dd2` in the tests, checkers, campaigns and models that `601d2a44` had.
+The verdicts are model-labelled, and come from reading: it ran none of these tests. Of the files that are new since then, it read only those that replace a test.
+
+| change | verdict |
+| --- | --- |
+| `placed_copies_test`: the three scenes of nodes that die in turn | **Another workload.** They have two ranks a node, and one is stopped so that no copy is remade. Without that the loss that two of them demand need not come. With one rank a node they no longer run. Their verdicts are the same, and two marks now call the loss a bug. |
+| The launchers' open scenes | **Looser.** The latecomer's has seed 83 for 1000521, since the lease changed the timing. Its bug is not mended, and the old seed is in no scene. A second scene is now expected to fail, and the known issues do not name it. |
+| A newcomer with an edited module | **Another promise.** It had to finish, and must now be refused. The test ends at that refusal, so it no longer sees the survivors go on. |
+| A disk that lacks the source of a going back | **Another promise.** It gives 0 and says so, where it gave 2. The run must still wait, and then go back. |
+| ROMS's two tests of netCDF-4 | **Looser in part.** A cycled file, which was never trusted, is now trusted if it is small or its history shows the whole record. A kill is tried at every change, for one, but no longer in netCDF-4. |
+| `shelf_test` | **Slightly looser.** It sees that a nameless file is open, where it saw that the very bytes lay in one. Two cases are new. |
+| The Fortran module's static variables; the exports | Longer lists, by eleven and two. Each variable is said to be atomic, thread-local or a lock. |
+| The frozen machine under `--mpi`, new since `601d2a44` (`f3834658`) | Stricter in that its model has its own session. **Looser** in that it first waits until the launcher has found that, so nothing tries a freeze in the first half second. |
+| The newest stored checkpoint, new too (`14eb7039`) | Two whole copies of a run at different steps were refused, and must now be summed. Three other cases must be refused. |
+| Every mark names its symptom; `known-issues` lists all | Stricter. No test that had to pass got a mark, and the hung archive's lost its own. |
+| `kept_test`, snapshots and hard links | As strict or stricter. One more checkpoint must be kept, an archive must go on after a backup is put back, and power cuts strike both the request and the attempt that heeds it. |
+| `kept.pml`, `archive.pml`, `messages.pml` | Stricter, by new claims and six planted bugs. One older bug needs four saves, for three. |
+| Schedules of replays | Stricter. With messages, odd timesteps gain a barrier and requests stay open over a restore, so those seeds play other schedules than before. |
+| `single_faults_test`, `movers_test`, `plant-bugs`, helpers that moved to headers | As strict. They follow the code. |
+| All the rest | Stricter: only cases and checks were added. |
