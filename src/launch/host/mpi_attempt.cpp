@@ -164,10 +164,14 @@ std::string MpiAttempt::loss(std::span<const NodeId> dead) const {
                          layout.machines[layout.machine_of_node[index(node)]].name);
     }
   }
-  if (launcher_.job.named) return "";
+  // A named run goes by its map. But none is made without a majority, and a node says that it lacks
+  // one only while all its ranks are in calls.
+  const bool is_named = launcher_.job.named != nullptr;
+  if (is_named && launcher_.own.named.health == Health::well) return "";
   for (const NodeId node : launcher_.job.map.live_nodes()) {
     const std::size_t at = layout.machine_of_node[index(node)];
-    if (holders_.home_held_by(node) && launcher_.gossip.lost(at) && !launcher_.statuses()[at].idle)
+    const bool is_lost = launcher_.gossip.lost(at) || (is_named && launcher_.gossip.vacant(at));
+    if (holders_.home_held_by(node) && is_lost && !launcher_.statuses()[at].idle)
       return layout.machines[at].name + " was lost";
   }
   return "";

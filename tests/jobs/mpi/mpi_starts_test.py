@@ -1,5 +1,8 @@
 """Named runs with --mpi whose attempts go wrong before all ranks are through MPI_Init."""
-from harness import GRIDCAST, JobTest, Process, main, unsanitized
+import signal
+import time
+
+from harness import GRIDCAST, JobTest, Process, main, unsanitized, wait_until
 
 
 @unsanitized
@@ -27,6 +30,21 @@ class TheStartOfAnMpiRun(JobTest):
 
     def test_that_is_prepared_and_that_one_rank_spoils_is_given_up_on_all_machines(self) -> None:
         self.check_that_all_give_up("--prepare", "echo 0")
+
+    def test_is_made_again_if_its_majority_is_lost_while_ranks_wait_in_mpi_init(self) -> None:
+        script = 'echo ready; until [ -e go ]; do sleep 0.05; done; exec "$0"'
+        launchers = self.create(2, script)
+        for launcher in launchers:
+            launcher.must_say("ready")
+        launchers[0].signal(signal.SIGSTOP)  # Its ranks join, but get no answer from MPI_Init's barrier.
+        (self.folder / "go").touch()
+        wait_until(lambda: len(list(self.folder.glob("gridcast-*/member-*"))) == 4, "all ranks to join")
+        time.sleep(2)  # For their last collectives. Sooner, the loss would be noticed in those.
+        launchers[0].end()
+        self.assertTrue(launchers[1].says("leaves its attempt"), launchers[1].output())
+        launchers[0] = self.command("resume", 0)
+        for launcher in launchers:
+            self.assertIn("run sea has finished", self.assertEnds(launcher))
 
 
 if __name__ == "__main__":
