@@ -581,10 +581,23 @@ void CheckpointFolder::keep_those_passed_over_by(const DiskRecord& record) const
   const auto is_passed_over = [&](const std::optional<Stamp>& it) {
     return record.checkpoint && it > record.checkpoint && it < Stamp{record.stamp.attempt};
   };
-  if (std::ranges::none_of(files_.names_in(), is_passed_over, checkpoint_in)) return;
+  const std::vector<std::string> names = files_.names_in();
+  if (std::ranges::none_of(names, is_passed_over, checkpoint_in)) return;
+  std::set<std::optional<Stamp>> read = {std::nullopt};
   for (const DiskRecord& earlier : read_records()) {
+    read.insert(earlier.stamp);
     if (is_passed_over(earlier.checkpoint) && files_.has(folder_of(*earlier.checkpoint)))
       keep(CheckpointDescription::of(earlier));
+  }
+  if (std::ranges::all_of(names, [&](auto& it) { return read.contains(stamp_in(it, kRecord)); }))
+    return;
+  // One that cannot be read may name any of them, and another disk may describe that.
+  const KeptCheckpoints kept(files_, record.run);
+  for (const std::string& name : names) {
+    const std::optional<Stamp> stamp = checkpoint_in(name);
+    if (!stamp || !is_passed_over(stamp) || !files_.has(name)) continue;
+    kept.begin(*stamp);
+    link_parts(files_, name, kept.folder_of(*stamp));
   }
 } catch (const std::system_error& error) {
   if (!is_lack_of_room(error)) throw;

@@ -272,6 +272,20 @@ TEST(GoingBack, HoldsItsSourceUntilReleasedAndKeepsNewerOnesUntilAnotherIsKept) 
   EXPECT_THAT(marks_in(job.disks()), ElementsAre(6, 5));
 }
 
+TEST(GoingBack, KeepsTheNewestOnDisksWhoseRecordsCannotBeRead) {
+  KeepingJob job;
+  job.settings.keep_interval = 1h;
+  job.save_each(1, 2);
+  for (const int machine : {1, 2}) {
+    const fs::path copy = job.find(machine, "confirmed-", ".copy");
+    for (const fs::path& file : {copy, fs::path(copy).replace_extension()})
+      fs::resize_file(file, 9);
+  }
+  job.go_back(with_mark(job.disks(), 1).name());
+  EXPECT_EQ(job.restored(), "mark 1");
+  EXPECT_THAT(marks_in(job.disks()), IsSupersetOf({1, 2}));
+}
+
 TEST(GoingBack, OnAFullDiskMakesRoomWithAnyButItsSource) {
   KeepingJob job;
   job.disk_of_row = {0, 0, 0};
