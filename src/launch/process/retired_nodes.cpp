@@ -14,6 +14,7 @@ struct News {
 }  // namespace
 
 std::optional<std::string> RetiredNodes::take_news() {
+  tell_commands();  // The disk may have been full.
   std::vector<NodeId> retired = launcher_.processes.retired();
   if (retired == published_) return std::nullopt;
   published_ = std::move(retired);
@@ -30,7 +31,13 @@ void RetiredNodes::hear(std::size_t machine, std::string_view line) {
   }
   std::vector<NodeId> all;
   for (const auto& [other, nodes] : by_machine_) all.insert(all.end(), nodes.begin(), nodes.end());
-  launcher_.mailbox.leave(bootstrap::Mailbox::kRetiredNodes, base::to_printable(all));
+  unwritten_ = base::to_printable(all);
+  tell_commands();
+}
+
+void RetiredNodes::tell_commands() {
+  if (unwritten_ && launcher_.mailbox.leave(bootstrap::Mailbox::kRetiredNodes, *unwritten_))
+    unwritten_.reset();
 }
 
 std::vector<NodeId> read_retired_nodes(const bootstrap::Mailbox& mailbox) {

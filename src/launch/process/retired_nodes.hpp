@@ -19,11 +19,13 @@ class RetiredNodes {
   const std::vector<NodeId>& of_this_host() const { return of_this_host_; }
 
  private:
+  void tell_commands();
   const std::string& own_host() const {
     return launcher_.layout.machines[launcher_.layout.self].host;
   }
 
   const LauncherContext& launcher_;
+  std::optional<std::string> unwritten_;
   std::vector<NodeId> published_;
   std::vector<NodeId> of_this_host_;
   std::map<std::size_t, std::vector<NodeId>> by_machine_;

@@ -21,6 +21,19 @@ class ARetiredNode(SteeredRun):
         self.start(2, "--event-log", "events").must_say("confirmed")
         self.assertNotRegex((self.folder / "events").read_text(), r'"node": ?6\b')
 
+    def test_is_waited_for_though_its_note_could_not_be_written_at_first(self) -> None:
+        self.plan(2, "--spares", 1, columns=3)
+        self.under_way("run")
+        obstacles = [mailbox / "retired-nodes" for mailbox in self.folder.glob("*/gridcast-*") if mailbox.is_dir()]
+        for obstacle in obstacles:
+            obstacle.mkdir()
+        retire = self.on(0, "retire", "--wait", 1)
+        self.machines[0].must_say("node 1 has retired")
+        self.assertIsNone(retire.exit_code(1), retire.output())
+        for obstacle in obstacles:
+            obstacle.rmdir()
+        self.assertEnds(retire, seconds=20)
+
     def test_is_awaited_though_it_crashes_before_the_save_and_is_restarted(self) -> None:
         self.plan(2, "--spares", 1, "--restarts", 1, columns=3)
         self.under_way("run")
