@@ -78,17 +78,25 @@ class Roms(Model):
             raise Refusal(f"it has found {restarts}, which this run has not written. Move it away, and to go on from "
                           "it set ININAME and NRREC")
         self.record.found = {str(it): "" for it in restarts.parent.glob(f"{restarts.stem}_from_*")}
-        if record == 0 and not files.exists(start):
-            return 0  # Then it can only be analytical.
-        self.record.kept = [os.path.relpath(start, self.path.parent)]
-        steps = given.steps_in(netcdf.Times(start), start)
-        if not steps or record > len(steps):
-            raise Refusal(f"{start} has no record {max(record, 1)}. Change NRREC")
-        first = max(steps.values()) if record < 0 else steps[max(record, 1)]
-        for output in outputs_of(given) if not has_run else ():
-            numbered = output.paths(first, first + given.count("NTIMES")) if output.steps_a_file else []
-            self.record.found.update({str(it): "" for it in numbered})
+        first = 0  # With no initial file, the start can only be analytical.
+        if record != 0 or files.exists(start):
+            self.record.kept = [os.path.relpath(start, self.path.parent)]
+            steps = given.steps_in(netcdf.Times(start), start)
+            if not steps or record > len(steps):
+                raise Refusal(f"{start} has no record {max(record, 1)}. Change NRREC")
+            first = max(steps.values()) if record < 0 else steps[max(record, 1)]
+        if not has_run:
+            self.note_numbered_files(first, first + given.count("NTIMES"))
         return first
+
+    def note_numbered_files(self, first: int, last: int) -> None:
+        """One that the model would make anew could not be told from this run's own."""
+        for output in (it for it in outputs_of(self.given()) if it.steps_a_file):
+            begun = output.paths(first, first) if first % output.steps_a_file else []
+            if in_the_way := [it for it in output.paths(first, last - 1) if it not in begun]:
+                raise Refusal(f"it has found {in_the_way[0]}, which this run has not written, and would write again. "
+                              "Move the earlier run's numbered files away")
+            self.record.found.update({str(it): "" for it in output.paths(first, last)})
 
     def check(self) -> None:
         given, first, last, step = self.given(), self.first_step(), self.last_step(), self.record.step
@@ -121,9 +129,8 @@ class Roms(Model):
             return records[1:]
         # Any other may have the next record's fields under the older time. But the history is written before that.
         for output in outputs_of(ran):
-            paths = output.paths(after, self.last_step())
-            if (output.kind in SNAPSHOTS and ran.count("NRST") % output.period == 0 and paths
-                    and str(paths[-1]) not in self.record.found):
+            paths = [it for it in output.paths(after, self.last_step()) if str(it) not in self.record.found]
+            if output.kind in SNAPSHOTS and ran.count("NRST") % output.period == 0 and paths:
                 reached = max(self.steps_in(paths[-1]).values(), default=self.last_step() if paths[1:] else 0)
                 return records[:1] if reached > steps[records[0]] else records[1:]
         raise Refusal("nothing shows which record of a netCDF-4 restart file is whole. Set LcycleRST to F and remove "

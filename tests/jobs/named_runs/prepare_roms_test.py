@@ -151,6 +151,19 @@ class RomssInputAndFiles(PreparedTest):
         self.assertEqual((self.step(), self.start()), (270, ("rst_from_270.nc", "3", "70")))
         self.assertEqual([it.name for it in self.sea.glob("his*")], ["his_0009.nc"])
 
+    def test_an_earlier_runs_numbered_files_never_pass_for_this_runs(self) -> None:
+        for is_analytical in True, False:
+            self.start_afresh()
+            self.begin(NHIS=10, NDEFHIS=10, NTIMES=40)
+            if is_analytical:
+                (self.sea / "ini.nc").unlink()
+            self.write("his_0004.nc", (40,))
+            self.write("his_0005.nc", (50,))
+            self.assert_refuses("his_0004.nc, which this run has not written")
+            (self.sea / "his_0004.nc").unlink()
+            self.assertEqual([self.step(), self.step()], [0, 0])
+            self.assertTrue((self.sea / "his_0005.nc").exists())
+
     def test_means_that_will_be_appended_again_are_taken_away(self) -> None:
         for kind in ("2", "nc4"):
             self.start_afresh()
