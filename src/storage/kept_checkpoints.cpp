@@ -49,7 +49,7 @@ std::optional<CheckpointDescription> CheckpointDescription::read(const OpenFolde
 }
 
 bool CheckpointDescription::is_named(std::string_view file) {
-  return file == kDescription || file == std::string(kDescription) + ".copy";
+  return file == kDescription || file == fmt::format("{}.copy", kDescription);
 }
 
 void CheckpointDescription::write(const OpenFolder& files, const Name& folder,
