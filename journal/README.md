@@ -227,6 +227,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A check of MPI programs, second processes and sites](measurements/a-check-of-mpi-programs-and-sites.md)
 - [A check of moves home, near partners and saves in pieces](measurements/a-check-of-moves-home-and-pieces.md)
 - [A check of digests, bundles and moves](measurements/a-check-of-digests-bundles-and-moves.md)
+- [Independent checks before and during 0.5.0](measurements/checks-of-0-5-0.md)
 - [Verdicts on the promises, after the rules were rebuilt](measurements/verdicts-on-the-rules.md)
 - [Verdicts on the known issues of calls, messages and requests](measurements/verdicts-on-known-messages.md)
 - [Verdicts on the known limits of replays and of copies in memory](measurements/verdicts-on-known-copies.md)
