@@ -352,13 +352,13 @@ Its ledgers on one machine, and the other tests of `tests/jobs` that turn emulat
 
 ## Verdicts on the changes after `601d2a44`
 
-An independent check, which wrote none of the changes, read each difference up to `5f360dd2` in the tests, checkers, campaigns and models that `601d2a44` had.
+An independent check, which wrote none of the changes, read each difference up to `79368475` in the tests, checkers, campaigns and models that `601d2a44` had.
 The verdicts are model-labelled, and come from reading: it ran none of these tests. Of the files that are new since then, it read only those that replace a test.
 
 | change | verdict |
 | --- | --- |
 | `placed_copies_test`: the three scenes of nodes that die in turn | **Another workload.** They have two ranks a node, and one is stopped so that no copy is remade. Without that the loss that two of them demand need not come. With one rank a node they no longer run. Their verdicts are the same, and two marks now call the loss a bug. |
-| The launchers' open scenes | **Looser.** The latecomer's has seed 83 for 1000521, since the lease changed the timing. Its bug is not mended, and the old seed is in no scene. A second scene is now expected to fail, and the known issues do not name it. |
+| The launchers' open scenes | **Looser.** The latecomer's has seed 83 for 1000521, since the lease changed the timing. Its bug is not mended, and the old seed is in no scene. A second scene is now expected to fail. Both are in the known issues. |
 | A newcomer with an edited module | **Another promise.** It had to finish, and must now be refused. The test ends at that refusal, so it no longer sees the survivors go on. |
 | A disk that lacks the source of a going back | **Another promise.** It gives 0 and says so, where it gave 2. The run must still wait, and then go back. |
 | ROMS's two tests of netCDF-4 | **Looser in part.** A cycled file, which was never trusted, is now trusted if it is small or its history shows the whole record. A kill is tried at every change, for one, but no longer in netCDF-4. |
