@@ -27,6 +27,17 @@ The record's verdicts, by the headings of [the promises](../../docs/promises.md)
 | Messages, states, loaded code and replaced processes | Eleven. Five were wrong answers, of which two are open: a swap by `move_alloc`, and a library that is closed at once. Five were new with the fixes, and are mended. | 92 random runs with deaths, shared results, messages and replay. |
 | Going back, archives and copies | Seven, all mended. | 113 random goings back, with 128 power cuts. 87 copies of a live run, and 4 upgrades. |
 | `--mpi` and `--prepare` | Ten, all mended. Four were wrong answers and three lost output. | 90 random kills of the real MITgcm and ROMS, about 21,500 cases of datatypes, and 13 scenes of the lease. |
+| Replay, moves and the remaking of copies | Five, all open: three lose a checkpoint in memory to a second loss, and two end a replayed job by its deadline. | 55 jobs with 482 kills, 60 retirements and 58 pauses during moves, replays and remaking. 140 jobs with two losses. |
+| A record of clients' calls, after most fixes | No broken promise. Two jobs went back to disk after two nodes died at once. | 108 jobs of 3x3 to 7x7, with 975,100 calls, of which 890,347 were recomputed, and 1,465 faults. |
 | The key exchange, and the launcher's full folders | [One](../bugs/retire-waits-for-a-note-that-was-never-written.md), mended. | 31,104 odd openings of a link changed nothing. |
+
+The causes of the five open ones, by reading:
+
+- `shelter_lone_images()` moves only images with one holder, but a first loss can make two holders unsafe. It should judge them on the new map, as `make_safe()` does.
+- With standard input, rank 0's attendant begins only in its second process, and the survey waits for it.
+- `comm_table_recovery.cpp` begins no mending while there is a leaver.
+- `Session::advance_replay()` notes a lead only beside a request or a batch, and never for a newcomer.
+
+Leads that were not run: the first of these with racks, the last with `rank-timeout`, a rank that waits for a slow disk in `flush()` and so holds up everyone's mending, a dropped request's Python operation that the attendant destroys, and a mending under `ulimit -v`.
 
 The mends of these finds have had no check of their own. Nor have the rule for earlier releases' records, the scripts for Slurm, or the present rate of a slow link.

@@ -3,38 +3,58 @@ import json
 import os
 import signal
 
-from harness import CannotRun, JobTest, main
+from harness import JobTest, main, wait_until
+
+REMADE = "lost copies are remade"
 
 
 class DeathsInTurn(JobTest):
-    def check_no_fresh_start(self, victims: list[int], nodes: int = 2) -> None:
-        job = self.launch("--grid", f"1x{nodes}", "--restarts", 1, "--checkpoints", "memory", "--event-log", "events",
-                          "--", self.program("saves_and_computes"))
-        for rank in range(nodes):
-            job.must_say(f"[{rank}] saved")
+    def begin(self, nodes: int, ranks_per_node: int = 1) -> None:
+        self.job = self.launch("--grid", f"1x{nodes}", "--ranks-per-node", ranks_per_node, "--restarts", 1,
+                               "--checkpoints", "memory", "--event-log", "events", "--log", "info",
+                               "--", self.program("saves_and_computes"))
+        for rank in range(nodes * ranks_per_node):
+            self.job.must_say(f"[{rank}] saved")
         events = map(json.loads, (self.folder / "events").read_text().splitlines())
-        pids = {event["rank"]: event["pid"] for event in events if event["event"] == "start"}
-        for rank in victims:
-            os.kill(pids[rank], signal.SIGKILL)
-            if not job.says(f"[{rank}] is back"):
-                break
+        self.pids: dict[int, int] = {event["rank"]: event["pid"] for event in events if event["event"] == "start"}
+
+    def kill(self, rank: int) -> None:
+        os.kill(self.pids[rank], signal.SIGKILL)
+        self.job.must_say(f"[{rank}] is back")
+
+    def assertNoFreshStart(self, code: int) -> str:
         (self.folder / "enough").touch()
-        if job.exit_code() is None:
-            raise CannotRun(job.output())
-        self.assertEqual(job.output().count("[0] saved"), 1, job.output())
-        if len(victims) == nodes:
-            self.assertEqual(self.assertEnds(job, 1).count("was lost together with its copy"), nodes, job.output())
-        else:
-            self.assertIn("restored step 1", self.assertEnds(job))
+        output = self.assertEnds(self.job, code)
+        self.assertEqual(output.count("[0] saved"), 1, output)
+        return output
+
+    def check_loss(self, nodes: int) -> None:
+        """A stopped rank of the last node holds the remaking of copies up, as long states would."""
+        self.begin(nodes, ranks_per_node=2)
+        os.kill(self.pids[2 * nodes - 1], signal.SIGSTOP)
+        for node in range(nodes):
+            self.kill(2 * node)
+        output = self.assertNoFreshStart(1)
+        self.assertEqual(output.count("was lost together with its copy"), 2 * nodes, output)
 
     def test_a_job_restores_if_only_the_lower_of_two_dies(self) -> None:
-        self.check_no_fresh_start([0])
+        self.begin(2)
+        self.kill(0)
+        self.assertIn("restored step 1", self.assertNoFreshStart(0))
 
     def test_a_job_does_not_begin_afresh_if_both_die(self) -> None:
-        self.check_no_fresh_start([0, 1])
+        self.check_loss(nodes=2)
 
     def test_nor_if_all_of_three_die(self) -> None:
-        self.check_no_fresh_start([0, 1, 2], nodes=3)
+        self.check_loss(nodes=3)
+
+    def test_a_job_restores_if_each_death_leaves_time_to_remake_the_copies(self) -> None:
+        self.begin(3)
+        for rank in range(3):
+            remade = self.job.output().count(REMADE)
+            self.kill(rank)
+            wait_until(lambda before=remade: self.job.output().count(REMADE) > before, "new copies")
+        self.assertEqual(self.assertNoFreshStart(0).count("restored step 1"), 3)
 
 
 if __name__ == "__main__":

@@ -26,8 +26,8 @@ int main(int /*count*/, char** words) {
   const bool replays = std::string(words[1]) == "replayable";
   gridcast::Communicator world = gridcast::join();
   say(world, "is process " + std::to_string(getpid()));
-  wait_while(std::string("set-up-") +
-             std::getenv("GRIDCAST_PROCESS"));  // NOLINT(concurrency-mt-unsafe)
+  const char* const process = std::getenv("GRIDCAST_PROCESS");  // NOLINT(concurrency-mt-unsafe)
+  if (process != nullptr) wait_while(std::string("set-up-") + process);
   int step = 0;
   std::vector<int> field(500'000);
   const auto state = [&] { return gridcast::RankState{{"step", step}, {"field", field}}; };
