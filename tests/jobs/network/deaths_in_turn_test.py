@@ -35,7 +35,9 @@ class DeathsInTurn(JobTest):
         for node in range(nodes):
             self.kill(2 * node)
         output = self.assertNoFreshStart(1)
-        self.assertEqual(output.count("was lost together with its copy"), 2 * nodes, output)
+        for node in range(nodes):  # A leader that fails may end its other rank before that has spoken.
+            self.assertRegex(output, rf"(?m)^\[{2 * node}\] .* was lost together with its copy")
+        self.assertNotIn("restored step", output)
 
     def test_a_job_restores_if_only_the_lower_of_two_dies(self) -> None:
         self.begin(2)

@@ -97,12 +97,12 @@ class ADeadline(AJob):
                    "--", self.program("leads_its_replacement"), work)
         self.await_lines("is in step 1", 4 * ranks_per_node)
         self.kill(1)
-        with symptom("deadline"):
-            self.assertEqual(self.ending(), 0, "\n".join(line for line in self.job.output().splitlines() if "failed" in line))
+        with symptom("the deadline passed"):
+            self.assertEqual(self.ending(), 0, self.job.output())
 
     @known_issue("lost job or node",
-                 trigger="In a replayed timestep, a thread computes beside a blocking call with `zero_copy`, for longer "
-                         "than the deadline.",
+                 trigger="In a replayed timestep, a thread computes beside a blocking call with `zero_copy`, for "
+                         "longer than the deadline.",
                  effect="After a death the next call gives `deadline_missed`.",
                  way_round="Make that call a request.")
     def test_waits_for_a_replacement_that_a_thread_is_ahead_of(self) -> None:
