@@ -372,3 +372,13 @@ The verdicts are model-labelled, and come from reading: it ran none of these tes
 | Schedules of replays | Stricter. With messages, odd timesteps gain a barrier and requests stay open over a restore, so those seeds play other schedules than before. |
 | `single_faults_test`, `movers_test`, `plant-bugs`, helpers that moved to headers | As strict. They follow the code. |
 | All the rest | Stricter: only cases and checks were added. |
+
+## After copies were remade unasked
+
+A second independent reader judged these three, and each has what that asked for.
+
+| change | verdict |
+| --- | --- |
+| `deaths_in_turn_test` | The old test required a loss that the remaking now prevents. Its scene stays, and takes either a restore on all ranks or a loss on all. Two scenes hold the remaking up and require the loss, and one waits for it and requires the restore. |
+| The ocean's second strike, at call 218 for 216 | As strict. The remaking adds up to two calls before it. In 8 runs each, 216 and 217 began at step 49 or 50, 218 and 219 at 50, and 220 at 50 or 51. |
+| The planted bug `a-move-without-third-copies` | It follows the code, and is planted in the move alone. |

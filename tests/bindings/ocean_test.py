@@ -63,7 +63,7 @@ class Ocean(ProcessTest):
         self.check_steps_of_takeovers("examples/ocean_model", (110, 220), ["0", "25"])
 
     def test_takeovers_that_send_all_back_begin_at_the_newest_checkpoint(self) -> None:
-        self.check_steps_of_takeovers("tests/unreplayed_ocean", (109, 219), ["0", "25", "50"])
+        self.check_steps_of_takeovers("tests/unreplayed_ocean", (109, 218), ["0", "25", "50"])
 
     def kill_once(self, rank: int, commit: int, *options: object) -> str:
         """Gives the step from which the job went on. Only the first incarnation strikes itself."""

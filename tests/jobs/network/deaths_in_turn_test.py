@@ -1,11 +1,13 @@
 """Every node dies within one timestep, but each is admitted again before the next dies."""
 import json
 import os
+import re
 import signal
 
-from harness import JobTest, main, wait_until
+from harness import PATIENCE, JobTest, main, within
 
 REMADE = "lost copies are remade"
+LOST = "was lost together with its copy"
 
 
 class DeathsInTurn(JobTest):
@@ -20,7 +22,7 @@ class DeathsInTurn(JobTest):
 
     def kill(self, rank: int) -> None:
         os.kill(self.pids[rank], signal.SIGKILL)
-        self.job.must_say(f"[{rank}] is back")
+        self.assertTrue(self.job.says(f"[{rank}] is back"), self.job.output())
 
     def assertNoFreshStart(self, code: int) -> str:
         (self.folder / "enough").touch()
@@ -36,7 +38,7 @@ class DeathsInTurn(JobTest):
             self.kill(2 * node)
         output = self.assertNoFreshStart(1)
         for node in range(nodes):  # A leader that fails may end its other rank before that has spoken.
-            self.assertRegex(output, rf"(?m)^\[{2 * node}\] .* was lost together with its copy")
+            self.assertEqual(len(re.findall(rf"(?m)^\[{2 * node}\] .*{LOST}", output)), 1, output)
         self.assertNotIn("restored step", output)
 
     def test_a_job_restores_if_only_the_lower_of_two_dies(self) -> None:
@@ -50,12 +52,25 @@ class DeathsInTurn(JobTest):
     def test_nor_if_all_of_three_die(self) -> None:
         self.check_loss(nodes=3)
 
+    def test_all_restore_or_all_tell_of_the_loss_if_deaths_race_the_remaking(self) -> None:
+        for nodes in 2, 3:
+            (self.folder / "enough").unlink(missing_ok=True)
+            (self.folder / "events").unlink(missing_ok=True)
+            self.begin(nodes)
+            for rank in range(nodes):
+                self.kill(rank)
+            (self.folder / "enough").touch()
+            is_lost = self.job.exit_code() == 1
+            output = self.assertNoFreshStart(1 if is_lost else 0)
+            self.assertEqual((output.count(LOST), output.count("restored step 1")),
+                             (nodes, 0) if is_lost else (0, nodes), output)
+
     def test_a_job_restores_if_each_death_leaves_time_to_remake_the_copies(self) -> None:
         self.begin(3)
         for rank in range(3):
             remade = self.job.output().count(REMADE)
             self.kill(rank)
-            wait_until(lambda before=remade: self.job.output().count(REMADE) > before, "new copies")
+            self.assertTrue(within(PATIENCE, lambda before=remade: self.job.output().count(REMADE) > before))
         self.assertEqual(self.assertNoFreshStart(0).count("restored step 1"), 3)
 
 
