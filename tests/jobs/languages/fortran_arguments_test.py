@@ -44,7 +44,7 @@ deferred_length = known_issue(
 reads_other_parts = known_issue(
     "wrong result",
     cause="compiler",
-    trigger="gfortran is given `associate (a => view%salts)` for a pointer to a part, or in version 12 "
+    trigger="gfortran is given `associate (a => view%salts)` for a pointer to a part, or "
             "`grid(salts=cells%salt)` for an allocatable component.",
     effect="The program itself then reads other parts of `cells`, and gives a call those.",
     way_round="Use `view%salts` itself, and assign to the component.")
@@ -218,7 +218,7 @@ class FortranArguments(FortranTest):
     def test_a_pointer_to_a_part_may_be_named_by_associate(self) -> None:
         self.expect_the_salts("associate")
 
-    @shows_only_with("gfortran", newest=12)
+    @shows_only_with("gfortran")
     @reads_other_parts
     def test_a_part_may_be_given_to_a_constructor(self) -> None:
         self.expect_the_salts("constructor")
