@@ -9,7 +9,7 @@
 **Fix.** Each rank's process has an attendant, which makes those steps as soon as the new map stands. While some rank has no holder, each image that is left on one rank goes to a stand-in.
 [The decision](../decisions/remaking-copies-unasked.md) has the design.
 
-**What is left.** A second loss within the time that the copies take to cross the network. No design can close that.
+**What is left.** A second loss within the time that the copies take to cross the network. No design can close that. [Three other cases](some-lost-copies-are-not-remade.md) are open.
 
 **Cost.** One more thread in each process of a job with checkpoints, which sleeps between losses. A restore after a death has three more short calls before it. After its first death, a job without spares
 shares its grid as one with a split does, so a plan that borrows links asks first.
